@@ -19,12 +19,12 @@ from tests.simulation.deterministic.scenarios import wait_until
 
 
 def list_rows(cluster):
-    rows = asyncio.run(list_releases(cluster.state, 100, select_any_row))
+    rows = asyncio.run(list_releases(cluster.state, cluster.leader.field.stages, 100, select_any_row))
     return [(row.number, row.status, row.source, row.approver, row.original_number) for row in rows]
 
 
 def get_details(cluster, number=None):
-    return asyncio.run(describe_release(cluster.state, number))
+    return asyncio.run(describe_release(cluster.state, cluster.leader.field.stages, number))
 
 
 def retrain_model(cluster):

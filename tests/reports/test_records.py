@@ -2,6 +2,7 @@
 
 import random
 from functools import reduce
+from itertools import permutations
 
 import pytest
 from msgspec.structs import replace
@@ -99,3 +100,15 @@ def test_a_tampered_sensor_cannot_grow_its_record_without_limit():
     ).list_journals()
     assert len(journals) == records.MAX_JOURNAL_COUNT and journals[-1].journal_id == reports[-1].journal_id
     assert sum(len(journal.batches) for journal in journals) == records.MAX_BATCH_COUNT
+
+
+@pytest.mark.parametrize("releases", list(permutations([3, 5, 8])))
+def test_record_keeps_the_scores_of_the_two_highest_releases_in_any_order(releases):
+    parts = [
+        encode_arrivals([(create_report(0, score_bin=100 + release, release=release), START_S, None)])
+        for release in releases
+    ]
+    record = Record(reduce(merge_records, parts))
+    ((stored, previous),) = record.find_previous_scores(5).items()
+    assert (stored.release, stored.batch.score_bin, previous.score_bin) == (8, 108, 105)
+    assert record.list_journals()[0].batches == [stored] and not record.find_previous_scores(3)

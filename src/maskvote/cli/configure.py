@@ -1,5 +1,6 @@
 """`maskvote configure`."""
 
+from enum import StrEnum
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -12,6 +13,12 @@ from maskvote.training.plan_radio import MAX_POLL_INTERVAL_S
 
 if TYPE_CHECKING:
     from maskvote.cloud.api.views import Configuration
+
+
+class StageMode(StrEnum):
+    AUTO = "auto"
+    ALWAYS = "always"
+    NEVER = "never"
 
 
 def run_configure_command(
@@ -30,6 +37,10 @@ def run_configure_command(
     ] = None,
     release_interval_rounds: Annotated[
         int | None, typer.Option(min=1, max=1_000_000, help="Rounds between the releases of a long schedule.")
+    ] = None,
+    stages: Annotated[
+        StageMode | None,
+        typer.Option(help="Whether a release goes to a sample first. auto: from 40 sensors on."),
     ] = None,
     false_alarms_per_1000: Annotated[
         float | None, typer.Option(help="False leak alarms per 1,000 sensors and night, 0.001 to 100.")
@@ -65,6 +76,7 @@ def run_configure_command(
         gateway_duty_cycle,
         validate_radio_options(gateway_duty_cycle, broadcast_address),
         poll_interval_s,
+        None if stages is None else stages.value,
     )
     if command != Configure():
         note = "Each sensor adopts the poll interval at its next wake. " * (poll_interval_s is not None)
@@ -84,6 +96,7 @@ def format_configuration(configuration: "Configuration") -> str:
         *["This plan takes effect with the next version."] * configuration.has_pending_change,
         f"Releases: at the end of a schedule and every "
         f"{configuration.release_interval_rounds:,} rounds, {approval}",
+        f"Stages: {configuration.stages}",
         f"False alarms: {configuration.false_alarms_per_1000:g} per 1,000 sensors and night",
         f"Time zone: {configuration.time_zone}",
         f"Trusted clips: {configuration.trusted_clips:,}, of which {configuration.secret_clips:,} are secret",

@@ -40,10 +40,11 @@ def run_rollback_command(
 def run_approve_command(
     session: ChangeSession, version: Annotated[int, typer.Argument(min=0, help="See `maskvote status`.")]
 ) -> None:
-    """Release a version that has passed the gate and waits for approval."""
+    """Release a version that waits for approval, or deploy a staged one without its verdict."""
     from maskvote.cloud.state.commands import ApproveRelease
 
-    session.commit_command(ApproveRelease(version), f"Version {version} is released.")
+    message = f"Version {version} is approved. `maskvote status` says whether it is staged or deployed."
+    session.commit_command(ApproveRelease(version), message)
 
 
 def run_retrain_command(

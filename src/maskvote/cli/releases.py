@@ -3,6 +3,7 @@
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import astuple
 
 from maskvote.cli.operator_options import CsvOption, LimitOption, Session
 from maskvote.cli.output import format_cell, print_json, print_structs, print_table
@@ -46,7 +47,7 @@ def run_show_command(
         int | None, typer.Argument(min=0, max=2**32 - 1, help="See `releases list`. Default: the latest.")
     ] = None,
 ) -> None:
-    """Show a release's inputs, its figures at the gate, and who approved it."""
+    """Show a release's inputs, its figures at the gate and in the field, and who approved it."""
     from maskvote.cloud.api.release_history import ReleaseDetails
 
     details = session.client.get_view("release", ReleaseDetails, {"number": number})
@@ -57,6 +58,11 @@ def run_show_command(
     if (gate := details.gate) is not None:
         print(f"\nGate, on {gate.leak_clip_count:,} leak and {gate.no_leak_clip_count:,} no_leak clips:")
         print_structs(type(gate.masks[0]), gate.masks, False, False)
+    if (field := details.field) is not None:
+        print(f"\nField, at {field.paired_count:,} of {field.sample_size:,} sampled sensors, % called leak:")
+        groups = {"leak": field.leak, "no_leak": field.no_leak, "not labelled leak": field.alarms}
+        header = ("clips", "sensors", "deployed", "staged", "robust change", "standard error")
+        print_table(header, [(name, *astuple(rates)) for name, rates in groups.items()])
     print("\nHistory:")
     rows = [(format_time(row.time_s), row.event, row.operator or None, row.reason) for row in details.events]
     print_table(("time", "event", "operator", "reason"), rows)

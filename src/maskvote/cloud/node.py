@@ -154,6 +154,7 @@ class CloudNode:
         self._watchdog.start()
         self.reports.start()
         self.field.calibrator.run_check()
+        self.field.stages.run_check()
         self._open_labels.run_check()
         start_scrubbing(self.host, self._repair_row)
         self._handle_log_change()
@@ -263,7 +264,7 @@ class CloudNode:
             case SignedRevocations():
                 self.recoverer.handle_revocations(index, message)
             case messages.ReleaseOffer():
-                self._adopter.handle_offer(index, message.release)
+                self._adopter.handle_offer(index, message.release, message.staged_number)
             case messages.DownloadProgress():
                 self.host.record_partial_read(peer)
             case messages.LineProbeReceipt():
@@ -431,9 +432,18 @@ class CloudNode:
         entry = decode_record(record)
         if entry.release is not None:
             self.host.record_event("release_committed", release_number=entry.release.number)
+        elif entry.staged_release is not None:
+            self.host.record_event("release_staged", release_number=entry.staged_release.number)
         elif entry.gate is not None:
             self.host.record_event(
                 "release_withheld", version_number=entry.gate.version_number, reason=entry.gate.note
+            )
+        if (verdict := entry.stage_verdict) is not None and verdict.decision is not None:
+            self.host.record_event(
+                "stage_ended",
+                release_number=verdict.release_number,
+                decision=verdict.decision,
+                reason=verdict.reason,
             )
         if (command := entry.command) is not None:
             self.host.record_event(

@@ -11,6 +11,7 @@ from maskvote.protocol.backhaul_messages import Assignment, CohortPosition, Roun
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.level_diffs import decode_level_diff, replace_levels
 from maskvote.protocol.releases import CertifiedRelease, is_release_certificate_valid
+from maskvote.protocol.stages import Stage
 from maskvote.protocol.versions import compute_version_hash, get_signed_content, is_certificate_valid
 from maskvote.runtime.host import Host
 from maskvote.training.cohort import compute_cursors
@@ -19,12 +20,17 @@ RETAINED_VERSION_COUNT = 32
 
 
 class HeldVersion:
-    """`round` and `assignment` are None only on an empty or damaged disk."""
+    """`round` and `assignment` are None only on an empty or damaged disk.
+
+    A stage is not stored, since a gateway serves nothing until a leader has updated it.
+    """
 
     def __init__(self, host: Host, anchor: TrustAnchor) -> None:
         self._host, self._anchor = host, anchor
         self.assignment = storage.load_row(host, ASSIGNMENT_TABLE, Assignment)
         self.release = storage.load_row(host, RELEASE_TABLE, CertifiedRelease)
+        self.stage: Stage | None = None
+        self.staged_release: CertifiedRelease | None = None  # It may outlast its stage.
         self.deltas: dict[int, bytes] = {}
         self.review = ReviewService(anchor)
         self._set_round(storage.load_row(host, ROUND_TABLE, HeldRound))
@@ -32,6 +38,10 @@ class HeldVersion:
     @property
     def assignment_digest(self) -> bytes:
         return b"" if self.round is None or self.assignment is None else self.round.assignment_digest
+
+    @property
+    def staged_number(self) -> int:
+        return 0 if self.round is None else self.round.staged_number
 
     def expand_update(self, update: RoundUpdate) -> RoundUpdate | None:
         """Return `update` with its whole levels, or None if this gateway lacks the base of their diff.
@@ -54,7 +64,8 @@ class HeldVersion:
         """Return why `update` must not replace the held state, or None."""
         if not is_certificate_valid(self._anchor, update.certified):
             return "invalid_certificate"
-        if update.release is not None and not is_release_certificate_valid(self._anchor, update.release):
+        releases = filter(None, (update.release, update.staged_release))
+        if not all(is_release_certificate_valid(self._anchor, release) for release in releases):
             return "invalid_certificate"
         if self.round is None:
             return None
@@ -79,8 +90,12 @@ class HeldVersion:
             self.write_row(RELEASE_TABLE)
         if (version := update.certified.version).number >= self.key.round_number:
             self.deltas = {}
+        self.stage, self.staged_release = update.stage, update.staged_release or self.staged_release
+        staged_number = max(self.staged_number, update.stage.release_number if update.stage else 0)
         self._set_round(
-            HeldRound(update.log_index, update.certified, update.assignment_digest, update.cohorts)
+            HeldRound(
+                update.log_index, update.certified, update.assignment_digest, update.cohorts, staged_number
+            )
         )
         self.write_row(ROUND_TABLE)
         self._host.store.put(LEVELS_TABLE, version.number, version.publication.levels)

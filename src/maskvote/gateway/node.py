@@ -125,7 +125,7 @@ class GatewayNode:
                 self._forget_leader(peer)
             case messages.ReleaseRequest():
                 if self._held.release is not None:
-                    self.host.send(peer, messages.ReleaseOffer(self._held.release))
+                    self.host.send(peer, messages.ReleaseOffer(self._held.release, self._held.staged_number))
             case SignedRevocations():
                 self._revocations.store_list(message, CLOUD_NAMES)
             case RevocationsPatch():
@@ -377,5 +377,6 @@ class GatewayNode:
             self.intake.leader,
             position,
             review_keys=self._held.review.keys,
+            staged_key=messages.get_release_key(self._held.staged_release),
         )
         self.host.broadcast(clouds, state)

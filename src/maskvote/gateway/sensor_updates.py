@@ -12,6 +12,7 @@ from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.gateway.wakes import MIN_OVERDUE_SLEEP, WakePlan, WakePlanner
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol import updates
+from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section
 from maskvote.protocol.varints import encode_varint
 from maskvote.protocol.versions import CertifiedVersion
@@ -70,7 +71,15 @@ class UpdateCache:
         lacks_release = intake.release is not None and intake.release.release.number > request.held_release
         label_sections = self._build_label_sections(sensor_index, request)
         is_abstaining = intake.review.is_abstaining(request) and not label_sections  # They may suffice.
-        plan, announcement = self._announcer.plan_wake(sensor_index, request, is_abstaining, lacks_release)
+        if staged := intake.find_staged_release(sensor_index, request.held_release):  # It is never broadcast.
+            plan, announcement = (
+                self._planner.plan_wake(sensor_index, is_abstaining, True),
+                dict[Section, bytes](),
+            )
+        else:
+            plan, announcement = self._announcer.plan_wake(
+                sensor_index, request, is_abstaining, lacks_release
+            )
         is_invited = plan.participation is not Participation.NOT_INVITED
         # A sensor that is ahead would take the status of this gateway's round for that of its own.
         is_behind = request.held_version > version.number
@@ -78,7 +87,10 @@ class UpdateCache:
         # The last version of such a schedule raises the limit on the sleep.
         has_new_limit = version.invites_everyone and not version.is_training
         includes_version = is_invited or request.needs_version or has_new_limit
-        sections = self.build_model_sections(request, includes_version, plan.includes_release)
+        if staged and plan.includes_release:
+            sections = self._encode_models(request, includes_version, staged)
+        else:
+            sections = self.build_model_sections(request, includes_version, plan.includes_release)
         sections |= report_sections | label_sections | announcement
         if participation is Participation.VOTE_NEEDED:
             sections |= self._build_review_sections(sensor_index, request)
@@ -124,7 +136,14 @@ class UpdateCache:
         self, request: FetchRequest, includes_version: bool, includes_release: bool
     ) -> dict[Section, bytes]:
         """Return the version and the release if they are included and newer, with the key set they need."""
-        certified, release, sections = self._intake.certified, self._intake.release, {}
+        return self._encode_models(
+            request, includes_version, self._intake.release if includes_release else None
+        )
+
+    def _encode_models(
+        self, request: FetchRequest, includes_version: bool, release: CertifiedRelease | None
+    ) -> dict[Section, bytes]:
+        certified, sections = self._intake.certified, {}
         base_number = request.held_version
         if includes_version and base_number < certified.version.number:
             sections[Section.VERSION], base_number = (
@@ -132,8 +151,7 @@ class UpdateCache:
                 certified.version.number,
             )
         if (
-            includes_release
-            and release is not None
+            release is not None
             and release.release.number > request.held_release
             and release.key_set.generation == certified.key_set.generation
         ):
@@ -153,10 +171,11 @@ class UpdateCache:
 
     def find_update(self, sensor_index: int, request: FetchRequest, etag: bytes) -> Update | None:
         """Models and shared clips are the same at both gateways, so their download survives a failover."""
+        release = self._intake.find_staged_release(sensor_index, request.held_release) or self._intake.release
         candidates = (
-            Update(messages.encode_sections(self.build_model_sections(request, *included) | review))
+            Update(messages.encode_sections(self._encode_models(request, *included) | review))
             for review in ({}, self._build_review_sections(sensor_index, request))
-            for included in ((True, True), (True, False), (False, True))
+            for included in ((True, release), (True, None), (False, release))
         )
         return self._pinned.get(etag) or next(
             (item for item in candidates if item.data and item.etag == etag), None

@@ -22,13 +22,15 @@ RowT = TypeVar("RowT")
 class HeldRound(msgspec.Struct, frozen=True):
     """The row of ROUND_TABLE: the latest version, and the log index at which the gateway learned of it.
 
-    `cohorts` is by district. Only a restore of the cloud needs it, and a row without it is valid.
+    `cohorts` is by district. `staged_number` is that of ReleaseOffer. Only a restore of the cloud needs
+    those two, and a row without them is valid.
     """
 
     log_index: int
     certified: CertifiedVersion
     assignment_digest: bytes
     cohorts: dict[int, Cohort] = {}
+    staged_number: int = 0
 
 
 class _FirstRoundRow(msgspec.Struct, array_like=True, tag=52):

@@ -131,6 +131,20 @@ class VoteIntake:
     def release(self) -> CertifiedRelease | None:
         return self._held.release
 
+    def find_staged_release(self, sensor_index: int, held_release: int) -> CertifiedRelease | None:
+        """Return the staged release if the sensor is in its sample and lacks it.
+
+        The sensor must hold the deployed release, or it would report no scores to compare with.
+        """
+        stage, staged, deployed = self._held.stage, self._held.staged_release, self.release
+        if stage is None or staged is None or deployed is None:
+            return None
+        if not deployed.release.number <= held_release < stage.release_number == staged.release.number:
+            return None
+        district = self.districts.sensor_districts[sensor_index]
+        is_sampled = stage.select_sensors(sensor_index, district.strata[district.positions[sensor_index]])
+        return staged if is_sampled.item() else None
+
     def get_levels(self, version_number: int) -> bytes | None:
         return self._held.get_levels(version_number)
 

@@ -25,6 +25,7 @@ from maskvote.protocol.revocation_messages import (
     RevocationsRequest,
     SignedRevocations,
 )
+from maskvote.protocol.stages import Stage
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
 from maskvote.training.cohort import RING_SIZE, Cohort, CohortPlan
@@ -163,7 +164,7 @@ class GatewayState(Message, frozen=True, tag=50):
     `release_key` is the held release's number and key generation. `schedule` is the open round on the
     gateway's monotonic clock, which a new leader adopts; it is None until a leader has sent one in this boot.
     `leader` sent the last RoundUpdate, and has not resigned.
-    Only a session's first state has `cohort_position`.
+    Only a session's first state has `cohort_position`. `staged_key` is the `release_key` of a staged release.
     """
 
     version_number: int
@@ -176,6 +177,7 @@ class GatewayState(Message, frozen=True, tag=50):
     leader: Annotated[str, msgspec.Meta(max_length=16)] | None = None
     cohort_position: CohortPosition | None = None
     review_keys: ReviewKeys = ReviewKeys()
+    staged_key: tuple[int, int] | None = None
 
 
 class ReleaseRequest(Message, frozen=True, tag=80):
@@ -183,7 +185,10 @@ class ReleaseRequest(Message, frozen=True, tag=80):
 
 
 class ReleaseOffer(Message, frozen=True, tag=81):
+    """`staged_number` is the highest release that the gateway has served to a sample, or 0."""
+
     release: CertifiedRelease
+    staged_number: int = 0
 
 
 class LineProbe(Message, frozen=True, tag=72):
@@ -227,6 +232,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     `teacher` is None if the gateway holds it or needs none. Its levels are a level diff from the version's.
     `review_plans` has each district's plan for the review rounds, while those are still to come.
     `assignment_patch` replaces `assignment`. Its base is the held (generation, Assignment) as MessagePack.
+    `stage` names the sample that gets `staged_release`, which is None if the gateway holds it.
     """
 
     log_index: int
@@ -243,6 +249,8 @@ class RoundUpdate(Message, frozen=True, tag=52):
     teacher: CertifiedTeacher | None = None
     review_plans: dict[int, CohortPlan] = {}
     assignment_patch: Patch | None = None
+    stage: Stage | None = None
+    staged_release: CertifiedRelease | None = None
 
 
 class RoundPreparation(Message, frozen=True, tag=53):
@@ -372,7 +380,7 @@ class UncountedVotesReceipt(Message, frozen=True, tag=59):
 
 
 class VersionSignature(Message, frozen=True, tag=60):
-    """One cloud node's signatures of a version, of its teacher if any, and of the latest release if any."""
+    """One cloud node's signatures of a version, and of any teacher, deployed release and staged release."""
 
     version_number: int
     key_generation: int
@@ -380,6 +388,8 @@ class VersionSignature(Message, frozen=True, tag=60):
     release_number: int = 0
     release_signature: bytes = b""
     teacher_signature: bytes = b""
+    staged_number: int = 0
+    staged_signature: bytes = b""
 
 
 class VoteInventory(Message, frozen=True, tag=61):

@@ -10,6 +10,7 @@ from maskvote.errors import InputError
 from maskvote.model.mask import Publication
 from maskvote.protocol.releases import Release
 from maskvote.protocol.review_messages import Teacher
+from maskvote.protocol.stages import StageVerdict
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
 from maskvote.release.figures import GateFigures
@@ -91,6 +92,7 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `release` is set if this entry deployed it. `is_release_due`: a later entry has the verdict on `version`.
     `release_source` is the mask that `release` came from, if the version with its number has another.
+    `staged_release` is set if this entry began its first stage, and `stage_verdict` if it ended a stage.
     `teacher` is set if `version` is the first that has this teacher.
     """
 
@@ -106,10 +108,12 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     release_source: Publication | None = None
     teacher: Teacher | None = None
     format: int = 1
+    staged_release: Release | None = None
+    stage_verdict: StageVerdict | None = None
 
     def is_permanent(self) -> bool:
         """Compaction keeps the audit trail, and each release with the version that it came from."""
-        return bool(self.command or self.release or self.gate or self.is_release_due)
+        return bool(self.command or self.release or self.gate or self.is_release_due or self.stage_verdict)
 
 
 class _FirstFormatVersion(msgspec.Struct):

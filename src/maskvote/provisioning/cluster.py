@@ -19,6 +19,7 @@ from maskvote.cloud.state.cluster_state import build_genesis_content
 from maskvote.cloud.state.commands import SiteColumns
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, list_key_requests
+from maskvote.cloud.state.release_policy import RELEASE_POLICY_PART, ReleasePolicy
 from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, build_report_key_request
 from maskvote.cloud.state.sites import SiteTable
@@ -66,6 +67,7 @@ class ClusterPlan:
     initial_release: Release | None = None
     retired_fingerprints: bytes = b""  # of an adopted model's training clips that `trusted` lacks
     time_zone: str = DEFAULT_TIME_ZONE
+    release_policy: ReleasePolicy = field(default_factory=ReleasePolicy)
     cloud_overrides: Mapping[str, Any] = field(default_factory=dict)
     gateway_overrides: Mapping[str, Any] = field(default_factory=dict)
     radio_budget: RadioBudget = field(default_factory=RadioBudget)
@@ -150,6 +152,7 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
     parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(dict(enumerate(sealed_keys)))
     parts[REPORT_KEYS_PART] = msgspec.msgpack.encode(ReportKeyTable(report_keys))
     parts[POLICY_PART] = msgspec.msgpack.encode(AlarmPolicy(time_zone=plan.time_zone))
+    parts[RELEASE_POLICY_PART] = msgspec.msgpack.encode(plan.release_policy)
     parts[RETIRED_PART] = plan.retired_fingerprints
     if plan.sites is not None:
         parts |= SiteTable().build_parts(np.arange(fleet.sensor_count), plan.sites)

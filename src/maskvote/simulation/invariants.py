@@ -37,6 +37,7 @@ def check_copies(index: int, holders: Collection[str]) -> Iterator[Violation]:
 def check_sequence(records: Mapping[int, EntryRecord]) -> Iterator[Violation]:
     """`records` are one history by ascending index: only a restore skips, and nothing is used twice."""
     previous_index, release_number, command_ids = None, -1, set()
+    staged = None  # until a release has replaced it
     for index, record in records.items():
         if previous_index is not None:
             previous_number = records[previous_index].version_number
@@ -50,12 +51,10 @@ def check_sequence(records: Mapping[int, EntryRecord]) -> Iterator[Violation]:
                 yield Violation(
                     "P1", f"the entries between index {previous_index} and index {index} are lost"
                 )
-        if record.release is not None:
-            if record.release.number <= release_number:
-                yield Violation(
-                    "P2", f"entry {index} has release {record.release.number} after {release_number}"
-                )
-            release_number = record.release.number
+        if (release := record.release or record.staged_release) is not None:
+            if release.number <= release_number and not (staged and record.release == staged):
+                yield Violation("P2", f"entry {index} has release {release.number} after {release_number}")
+            release_number, staged = release.number, record.staged_release
         if record.command is not None:
             if record.command.command_id in command_ids:
                 yield Violation("P8", f"command {record.command.command_id} was applied twice")

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from collections import Counter
 
 import pytest
 
@@ -44,6 +45,11 @@ def test_schedule_with_review_rounds_keeps_every_promise_and_converges(seed):
 @pytest.mark.parametrize("seed", range(12))
 def test_schedule_with_a_flood_keeps_the_duty_cycle_and_converges(seed):
     assert run_schedule(seed, has_duty_cycle=True)["votes_acknowledged"] > 0
+
+
+def test_schedules_with_stages_keep_every_promise_and_converge():
+    totals = sum((run_schedule(seed, has_stages=True) for seed in range(16)), Counter())
+    assert totals["release_staged"] > 0 and totals["stage_ended"] > 0
 
 
 def test_limiter_that_boots_with_credit_is_caught(monkeypatch):

@@ -4,6 +4,7 @@ from maskvote.cloud.api import views
 from maskvote.cloud.commands.training import create_next_planner, fit_next_parameters
 from maskvote.cloud.field.tables import get_alarm_policy
 from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.release_policy import get_release_policy
 from maskvote.model.clips import list_training_rows
 from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol.cohorts import get_schedule
@@ -25,6 +26,7 @@ def describe_configuration(state: ClusterState) -> views.Configuration:
         gateway_duty_cycle=planner.radio.gateway_duty_cycle,
         broadcast_address=planner.radio.broadcast_address or None,
         poll_interval_s=planner.rollout.compute_poll_interval_s(schedule.round_period_s),
+        stages=get_release_policy(state).stages,
         requires_approval=state.control.requires_approval,
         release_interval_rounds=state.control.get_release_interval(schedule.round_period_s),
         false_alarms_per_1000=get_alarm_policy(state).false_alarms_per_1000,

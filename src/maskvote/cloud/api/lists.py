@@ -19,6 +19,7 @@ from maskvote.cloud.api.writes import decode_body
 from maskvote.cloud.commands.apply import get_operations
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.dispatch.health import list_health_columns
+from maskvote.cloud.field.stage_monitor import StageMonitor
 from maskvote.cloud.node import NotLeaderError
 from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.state.cluster_state import ClusterState
@@ -30,7 +31,7 @@ MAX_LOOKUP_SIZE_BYTES = 5 * 2**20
 ROWS_PER_STEP = 50_000
 VOTE_OUTCOMES = ("counted", "late", "lost", "none", "unknown")
 ACTIONS = (*(str(kind.__struct_config__.tag) for kind in (*get_args(Command), OverrideCloudNode)), "damaged")
-VERSION_SOURCES = ("round", "genesis", "pending_change", "no_labels", *ACTIONS[:-1])
+VERSION_SOURCES = ("round", "genesis", "pending_change", "no_labels", "stage_stop", *ACTIONS[:-1])
 RELEASE_STATUSES = get_args(release_history.ReleaseStatus)
 SENSOR_TABLE_TYPES = {
     None: views.SensorTable,
@@ -42,8 +43,8 @@ RowT = TypeVar("RowT")
 
 
 class ListReader:
-    def __init__(self, state: ClusterState, reports: ReportService) -> None:
-        self._state, self._reports = state, reports
+    def __init__(self, state: ClusterState, reports: ReportService, stages: StageMonitor) -> None:
+        self._state, self._reports, self._stages = state, reports, stages
 
     async def get_rounds(self, request: web.Request) -> Page[list[views.VersionRow]]:
         values = {"source": parse_choice(request, "source", VERSION_SOURCES)}
@@ -51,12 +52,12 @@ class ListReader:
 
     async def get_releases(self, request: web.Request) -> Page[list[release_history.ReleaseRow]]:
         values = {"status": parse_choice(request, "status", RELEASE_STATUSES)}
-        list_rows = partial(release_history.list_releases, self._state)
+        list_rows = partial(release_history.list_releases, self._state, self._stages)
         return await _read_history(request, list_rows, "number", values)
 
     async def get_release(self, request: web.Request) -> release_history.ReleaseDetails:
         number = parse_integer(request, "number", 0, 0, 2**32 - 1) if "number" in request.query else None
-        return await release_history.describe_release(self._state, number)
+        return await release_history.describe_release(self._state, self._stages, number)
 
     async def get_audit(self, request: web.Request) -> Page[list[views.AuditRow]]:
         values = {

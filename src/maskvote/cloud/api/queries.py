@@ -137,6 +137,7 @@ def _describe_version(
     release, release_source = (deployment.release, deployment.release_source) if deployment else (None, None)
     source = "round" if record.round else "recovery" if record.gate else "pending_change"
     source = "no_labels" if source == "pending_change" and record.teacher else source
+    source = "stage_stop" if record.stage_verdict else source
     fields = (
         version.number,
         record.time_s,

@@ -204,7 +204,7 @@ class Reader:
             number = state.release.number
         else:
             raise InputError("no version is released yet; name one with --version")
-        if any(pending.version_number == number for pending in state.release_jobs):
+        if job is not None and any(pending.version_number == number for pending in state.release_jobs):
             if (failure := self._node.releaser.failure) is not None:
                 raise NotLeaderError(f"the computation of the release of version {number} failed: {failure}")
             error_type = ReleasePendingError if self._node.log.is_leader else NotLeaderError

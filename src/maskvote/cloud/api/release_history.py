@@ -6,18 +6,21 @@ import msgspec
 from msgspec.structs import replace
 
 from maskvote.cloud.api.queries import RowFilter, scan_records
+from maskvote.cloud.field.stage_monitor import StageMonitor
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.errors import InputError
 from maskvote.model.mask import compute_mask_hash
 from maskvote.protocol.entries import CommandRecord, EntryRecord, GateRecord, ReleaseProvenance
 from maskvote.protocol.releases import Release
+from maskvote.protocol.stages import FieldComparison, StageVerdict
 from maskvote.release.figures import GateFigures
 
-ReleaseStatus = Literal["deployed", "replaced", "unapproved", "withheld"]
+ReleaseStatus = Literal["deployed", "replaced", "staged", "stopped", "unapproved", "withheld"]
+_STAGE_EVENTS = {"widen": "widened", "deploy": "passed", "stop": "stopped", None: "ended"}
 
 
 class ReleaseRow(msgspec.Struct, frozen=True):
-    """`source` is "training", "adoption" from the gateways, or the command that repeated an earlier mask.
+    """`source` is "training", "adoption" from the gateways, "stage_stop", or a command's action.
 
     `original_number` is the release whose mask it repeats. `approver` is the operator who
     approved the release or gave that command, and is empty if the cluster decided.
@@ -36,18 +39,20 @@ class ReleaseRow(msgspec.Struct, frozen=True):
 
 
 class ReleaseEvent(msgspec.Struct, frozen=True):
-    """`reason` is the operator's, or else the cluster's."""
+    """`reason` is the operator's, or else the cluster's. The end of a stage has its `field` comparison."""
 
     time_s: float
     event: str
     operator: str = ""
     reason: str = ""
+    field: FieldComparison | None = None
 
 
 class ReleaseDetails(msgspec.Struct, frozen=True):
     """`gate` and `inputs` are those of the mask's computation, and None if that preceded maskvote 0.4.0.
 
-    `gate_finding` is the gate's objection, even if an operator overruled it.
+    `gate_finding` is the gate's objection, even if an operator overruled it. `field` is the latest
+    comparison with the release that was deployed then, and None if this one had no stage.
     """
 
     release: ReleaseRow
@@ -55,6 +60,7 @@ class ReleaseDetails(msgspec.Struct, frozen=True):
     gate_finding: str = ""
     inputs: ReleaseProvenance | None = None
     events: list[ReleaseEvent] = []
+    field: FieldComparison | None = None
 
 
 class _History:
@@ -63,6 +69,7 @@ class _History:
     def __init__(self) -> None:
         self.items: dict[int, ReleaseDetails] = {}
         self._rollbacks: dict[int, CommandRecord] = {}  # by the version that each created
+        self._deployed_number = 0
 
     def add_record(self, record: EntryRecord) -> None:
         command = record.command
@@ -71,44 +78,62 @@ class _History:
         if record.gate is not None:
             self._add_verdict(record.time_s, record.gate)
             command = self._rollbacks.get(record.gate.version_number)
-        if record.release is not None:
-            self._add_deployment(record, record.release, command)
+        if record.stage_verdict is not None:
+            self._add_stage_verdict(record.time_s, record.stage_verdict, command)
+        if (release := record.release or record.staged_release) is not None:
+            self._add_release(record, release, command)
 
     def _add_verdict(self, time_s: float, gate: GateRecord) -> None:
         accuracy = None if gate.trusted_accuracy is None else round(gate.trusted_accuracy, 2)
         row = ReleaseRow(
             gate.version_number, time_s, "withheld", "training", gate.mask_sha256, accuracy, note=gate.note
         )
-        event = ReleaseEvent(time_s, "computed", reason=gate.note)
+        event = ReleaseEvent(time_s, "computed", reason=gate.finding)
         self.items[row.number] = ReleaseDetails(row, gate.figures, gate.finding, gate.inputs, [event])
 
-    def _add_deployment(self, record: EntryRecord, release: Release, command: CommandRecord | None) -> None:
+    def _add_stage_verdict(self, time_s: float, verdict: StageVerdict, command: CommandRecord | None) -> None:
+        if (item := self.items.get(verdict.release_number)) is not None:
+            event = _describe_event(time_s, _STAGE_EVENTS[verdict.decision], command)
+            event = replace(event, reason=event.reason or verdict.reason, field=verdict.comparison)
+            note = verdict.reason if command is None else f"{command.action} by {command.operator}"
+            row, events = replace(item.release, time_s=time_s, note=note), [*item.events, event]
+            self.items[row.number] = replace(item, release=row, events=events, field=verdict.comparison)
+
+    def _add_release(self, record: EntryRecord, release: Release, command: CommandRecord | None) -> None:
+        """`record` has deployed or staged it. The status is that of a release which has been superseded."""
         number, mask_hash = release.number, compute_mask_hash(release.publication)
         is_approval = command is not None and command.action == "approve_release"
-        judged_number = record.gate.version_number if record.gate else None
+        judged_number = record.gate.version_number if record.gate else number
         if command is not None and is_approval:
             judged_number = int(str(command.arguments["version"]))
         # A candidate whose number is no longer available is deployed under a new one.
-        if judged_number is None or (item := self.items.pop(judged_number, None)) is None:
-            row = ReleaseRow(number, record.time_s, "replaced", "adoption", mask_hash)
+        if (item := self.items.pop(judged_number, None)) is None:
+            source = "stage_stop" if record.stage_verdict else "adoption"
+            row = ReleaseRow(number, record.time_s, "replaced", source, mask_hash)
             item = self._copy_original(row, command)
-        event = _describe_event(record.time_s, "deployed", command)
+        event = _describe_event(record.time_s, "deployed" if record.release else "staged", command)
         row = replace(
             item.release,
             number=number,
             time_s=record.time_s,
-            status="replaced",
+            status="replaced" if record.release else "stopped",
             source=item.release.source if command is None or is_approval else command.action,
             mask_sha256=mask_hash,
-            approver=event.operator,
+            approver=event.operator or item.release.approver,
             note="",
         )
         self.items[number] = replace(item, release=row, events=[*item.events, event])
+        if record.release is not None:
+            self._deployed_number = number
 
     def _copy_original(self, row: ReleaseRow, command: CommandRecord | None) -> ReleaseDetails:
-        """Add the evidence of the row that `command` names, or else of the latest one with the same mask."""
+        """Add the evidence of a row with that mask: a rollback's target, the deployed or the latest one."""
         matches = [item for item in self.items.values() if item.release.mask_sha256 == row.mask_sha256]
-        target = command and command.arguments.get("version")
+        target = (
+            command.arguments["version"]
+            if command and command.action == "rollback"
+            else self._deployed_number
+        )
         if not (matches := [item for item in matches if item.release.number == target] or matches):
             return ReleaseDetails(row)
         original = matches[-1].release
@@ -117,9 +142,9 @@ class _History:
             matches[-1], release=replace(row, original_number=number, trusted_accuracy=accuracy), events=[]
         )
 
-    def set_status(self, number: int, status: ReleaseStatus) -> None:
+    def set_status(self, number: int, status: ReleaseStatus, note: str = "") -> None:
         if (item := self.items.get(number)) is not None:  # Its entry may be damaged on every node.
-            self.items[number] = replace(item, release=replace(item.release, status=status))
+            self.items[number] = replace(item, release=replace(item.release, status=status, note=note))
 
 
 def _describe_event(time_s: float, event: str, command: CommandRecord | None) -> ReleaseEvent:
@@ -128,26 +153,32 @@ def _describe_event(time_s: float, event: str, command: CommandRecord | None) ->
     return ReleaseEvent(time_s, event, command.operator, str(command.arguments.get("reason", "")))
 
 
-async def _read_history(state: ClusterState) -> dict[int, ReleaseDetails]:
+async def _read_history(state: ClusterState, stages: StageMonitor) -> dict[int, ReleaseDetails]:
     releases, history = state.releases, _History()
+    stage_note, comparison = stages.describe_stage(), stages.get_comparison()
     for record in reversed([record async for record in scan_records(state) if record.is_permanent()]):
         history.add_record(record)
     if releases.unapproved is not None:
-        history.set_status(releases.unapproved.release.number, "unapproved")
+        history.set_status(releases.unapproved.release.number, "unapproved", releases.note)
     if releases.deployed is not None:
         history.set_status(releases.deployed.release.number, "deployed")
+    if (staged := releases.staged_release) is not None and staged.number in history.items:
+        history.set_status(staged.number, "staged", stage_note)
+        history.items[staged.number] = replace(history.items[staged.number], field=comparison)
     return history.items
 
 
-async def list_releases(state: ClusterState, limit: int, is_selected: RowFilter) -> list[ReleaseRow]:
+async def list_releases(
+    state: ClusterState, stages: StageMonitor, limit: int, is_selected: RowFilter
+) -> list[ReleaseRow]:
     """Return the latest `limit` selected rows, oldest first."""
-    rows = (item.release for _, item in sorted((await _read_history(state)).items()))
+    rows = (item.release for _, item in sorted((await _read_history(state, stages)).items()))
     return list(filter(is_selected, rows))[-limit:]
 
 
-async def describe_release(state: ClusterState, number: int | None) -> ReleaseDetails:
+async def describe_release(state: ClusterState, stages: StageMonitor, number: int | None) -> ReleaseDetails:
     """`number` defaults to the highest one."""
-    if not (items := await _read_history(state)):
+    if not (items := await _read_history(state, stages)):
         raise InputError("no release has been computed yet")
     if (item := items.get(max(items) if number is None else number)) is None:
         raise InputError(f"release {number} is not in the log; the latest is {max(items)}")

@@ -49,7 +49,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
 
     preparer, lists = (
         CommandPreparer(node.state, node.anchor, node.dispatch),
-        ListReader(node.state, node.reports),
+        ListReader(node.state, node.reports, node.field.stages),
     )
     events = reader.events
 

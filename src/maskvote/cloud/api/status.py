@@ -81,9 +81,11 @@ def build_gauges(status: Status) -> dict[str, float]:
         "required_gateways": status.required_gateways,
     }
     if status.progress is not None and status.radio is not None:
+        is_stage_on_time = bool(status.progress.staged_version) and not status.progress.is_stage_overdue
         gauges |= {
             "version": status.progress.version,
-            "is_released": not status.progress.release_note,
+            "is_released": not status.progress.release_note or is_stage_on_time,
+            "staged_version": status.progress.staged_version or 0,
             "released_version": status.progress.released_version or 0,
             "is_training": status.progress.phase != "finished",
             "round_attempt": status.progress.attempt,
@@ -160,6 +162,8 @@ def _assess_health(node: CloudNode, status: RoundStatus, absence: str) -> tuple[
         return "stalled", f"the release of version {job.version_number} failed: {node.releaser.failure}"
     if state.control.is_paused:
         return "paused", f"an operator paused training; `maskvote resume` continues it{absence}"
+    if node.field.stages.is_overdue():
+        absence = f"; the staged release needs `maskvote approve` or `maskvote rollback`{absence}"
     health: Health = "degraded" if absence else "healthy"
     if job is not None and not state.version.is_training:
         return health, f"the release of version {job.version_number} is being computed{absence}"
@@ -230,6 +234,7 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
     phase: str = "paused" if state.control.is_paused else status.phase
     releases, job = state.releases, state.release_job
     note = f"the release of version {job.version_number} is being computed" if job else releases.note
+    note, staged = node.field.stages.describe_stage() or note, releases.staged_release
     released_version = None if state.release is None else state.release.number
     if not version.is_training:
         phase = "release" if job else "finished"
@@ -252,6 +257,8 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
         release_note=note,
         review_rounds=state.parameters.settings.review_round_count,
         teacher_version=None if state.review.teacher is None else state.review.teacher.number,
+        staged_version=None if staged is None else staged.number,
+        is_stage_overdue=node.field.stages.is_overdue(),
         missing_leak_clips=missing_leak_count,
         missing_no_leak_clips=missing_no_leak_count,
     )

@@ -38,6 +38,7 @@ class RoundProgress(msgspec.Struct, frozen=True):
 
     Sensors detect with `released_version`. `release_note` says why a later candidate is not released yet.
     The schedule ends with its `review_rounds`. `teacher_version` is None unless the open round is one.
+    Only a sample has `staged_version`; with `is_stage_overdue`, its stage has no verdict after the timeout.
     While trusted clips are missing, a release from few labelled voters awaits approval.
     """
 
@@ -59,6 +60,8 @@ class RoundProgress(msgspec.Struct, frozen=True):
     missing_no_leak_clips: int = 0
     review_rounds: int = 0
     teacher_version: int | None = None
+    staged_version: int | None = None
+    is_stage_overdue: bool = False
 
 
 class RadioSummary(msgspec.Struct, frozen=True):
@@ -125,10 +128,11 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     gateway_duty_cycle: float = 1.0
     broadcast_address: str | None = None
     poll_interval_s: float | None = None
+    stages: str = "auto"
 
 
 class VersionRow(msgspec.Struct, frozen=True):
-    """`source` is "round", "genesis", "recovery", "pending_change", "no_labels" or a command's action.
+    """`source` is "round", "genesis", "recovery", "pending_change", "no_labels", "stage_stop" or an action.
 
     Only the rounds that compaction has kept have the counts, and `round_kind`: "labelled" or "review".
     `note` says why the version is not released. `failed_audit_gateways` names, separated by spaces, the

@@ -170,7 +170,8 @@ async def _commit_command(
         is_immediate = body.is_immediate or may_end_delay
         effective = msgspec.structs.replace(body, is_immediate=is_immediate)
         now_s = node.host.schedule_clock.get_time_s()
-        return build_command_change(state, node.anchor, operator, effective, now_s, prepared=prepared)
+        change = build_command_change(state, node.anchor, operator, effective, now_s, prepared=prepared)
+        return node.field.stages.add_comparison(change)
 
     result = await commit_change(node, build_change)
     index = result.entry_index if isinstance(result, RepeatedCommandError) else result
@@ -185,7 +186,7 @@ async def _commit_command(
 def _require_release_verdict(node: CloudNode) -> None:
     """A new schedule starts from the latest release, which the gate or an approval may be about to change."""
     job = next((job for job in node.state.release_jobs if not job.is_forced), None)
-    if job is not None and node.releaser.failure is None:
+    if job is not None and node.state.release_job is not None and node.releaser.failure is None:
         raise ReleasePendingError(f"the release of version {job.version_number} is being computed")
 
 

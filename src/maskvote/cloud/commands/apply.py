@@ -19,6 +19,7 @@ from maskvote.cloud.state.cluster_state import Change, ClusterState, build_versi
 from maskvote.cloud.state.former_assignments import record_former_assignments, removes_vote_holders
 from maskvote.cloud.state.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.state.pair_keys import replace_gateway_keys
+from maskvote.cloud.state.release_policy import configure_release_policy
 from maskvote.cloud.state.sites import get_sites
 from maskvote.cloud.state.trusted_clips import change_trusted_clips
 from maskvote.errors import InputError
@@ -191,8 +192,10 @@ def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: comma
         case commands.AddTrusted():
             return change_trusted_clips(state, command.trusted, True, command.are_labels_confirmed)[1]
         case commands.Configure():
-            return training_commands.configure_cluster(state, command) | configure_alarms(
-                state, command.false_alarms_per_1000, command.time_zone
+            return (
+                training_commands.configure_cluster(state, command)
+                | configure_alarms(state, command.false_alarms_per_1000, command.time_zone)
+                | configure_release_policy(state, command)
             )
         case commands.Restore():
             return restore_training(state, command)

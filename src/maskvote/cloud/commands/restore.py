@@ -19,6 +19,7 @@ from maskvote.training.optimizer import OptimizerState
 
 MAX_RESTORED_STEP = 2**31
 MAX_NOVELTY_SIZE_BYTES = 2**16 - 1
+RESTORED_STAGE_NOTE = "a restore ended its stage, and `maskvote approve` starts that again"
 
 Parts = dict[str, object]
 T = TypeVar("T")
@@ -46,7 +47,9 @@ def restore_training(state: ClusterState, command: Restore) -> Parts:
     for job in jobs:
         _validate_training_state(state, "release_jobs", job.publication, job.optimizer)
         _require_in_range("release_jobs.version_number", job.version_number, state.version.number)
-    for candidate in filter(None, (saved.deployed, saved.unapproved)):
+    for candidate in filter(
+        None, (saved.deployed, saved.unapproved, saved.staged.candidate if saved.staged else None)
+    ):
         _validate_candidate(state, candidate)
     parts = resume_releases(state, saved, jobs, state.version.number + 1)
     if saved.deployed is None and not any(job.is_forced for job in jobs):
@@ -64,13 +67,18 @@ def resume_releases(state: ClusterState, saved: Releases, jobs: list[ReleaseJob]
     """Deploy the release of `saved` as version `number`, or else continue the job that supplies one.
 
     The release that a pending rollback withdraws gets no new number, so it displaces none in the fleet.
+    A staged release needs an approval, since its stage may have been stopped after the backup.
     """
     releases = state.releases
     if jobs and (jobs[0].is_forced or saved.deployed is None):
         jobs = [msgspec.structs.replace(jobs[0], version_number=number), *jobs[1:]]
     elif saved.deployed is not None:
         releases = releases.deploy_candidate(saved.deployed.replace_number(number), state.log.next_index)
-    releases = msgspec.structs.replace(releases, unapproved=saved.unapproved, note=saved.note)
+    unapproved, note = saved.unapproved, saved.note
+    if saved.staged is not None:
+        unapproved = saved.staged.candidate
+        note = f"version {unapproved.release.number} is not released: {RESTORED_STAGE_NOTE}"
+    releases = msgspec.structs.replace(releases, unapproved=unapproved, note=note)
     return {"releases": releases, "release_jobs": jobs}
 
 

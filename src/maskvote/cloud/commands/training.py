@@ -11,6 +11,7 @@ from maskvote.cloud.state.commands import Configure
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART, Candidate, ReleaseJob
 from maskvote.cloud.state.review_state import ReviewState, choose_fleet_round_counts, fit_round_counts
+from maskvote.cloud.state.stages import release_candidate
 from maskvote.cloud.state.trusted_clips import get_shared_clip_groups
 from maskvote.cloud.state.version_archive import find_archived_version
 from maskvote.cloud.state.version_lookup import read_version_entry
@@ -58,14 +59,14 @@ def find_version(state: ClusterState, number: int) -> Version:
 
 
 def find_release(state: ClusterState, version_number: int) -> Release | None:
-    """Return the release that was deployed for the version, waits for approval, or came from `init`."""
+    """Return the release of the version: a deployed, staged or unapproved one, or that from `init`."""
     if version_number == 0 and state.log.has_part(INITIAL_RELEASE_PART):
         return state.read_part(INITIAL_RELEASE_PART, Release)
     releases = state.releases
     if releases.unapproved is not None and releases.unapproved.release.number == version_number:
         return releases.unapproved.release
     record = _find_deployment(state, version_number)
-    return None if record is None else record.release
+    return None if record is None else record.release or record.staged_release
 
 
 def _find_release_source(state: ClusterState, version: Version) -> Publication:
@@ -81,8 +82,8 @@ def _find_deployment(state: ClusterState, version_number: int) -> EntryRecord | 
     index = state.releases.entry_indexes.get(version_number)
     with _refuse_lost_entry(state, version_number):
         record = state.find_version_record(version_number) if index is None else state.get_record(index)
-    is_found = record is not None and record.release is not None and record.release.number == version_number
-    return record if is_found else None
+    release = None if record is None else record.release or record.staged_release
+    return record if release is not None and release.number == version_number else None
 
 
 def release_again(state: ClusterState, release: Release, source: Publication, version_number: int) -> Parts:
@@ -109,7 +110,7 @@ def roll_back(state: ClusterState, version_number: int) -> Parts:
     return {
         "learning": learning,
         "release_jobs": [ReleaseJob(number, source, learning.optimizer, is_forced=True)],
-        "releases": msgspec.structs.replace(state.releases, unapproved=None, note=""),
+        "releases": msgspec.structs.replace(state.releases, unapproved=None, staged=None, note=""),
     }
 
 
@@ -202,14 +203,18 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
 
 
 def approve_release(state: ClusterState, version_number: int) -> Parts:
-    candidate = state.releases.unapproved
+    """An unapproved release goes on to its stages, and a staged one to the whole fleet."""
+    candidate, staged = state.releases.unapproved, state.releases.staged
+    if staged is not None and staged.stage.release_number == version_number:
+        return {"releases": state.releases.deploy_candidate(staged.candidate, state.log.next_index)}
+    candidate = candidate or (staged.candidate if staged else None)
     if candidate is None or candidate.release.number != version_number:
         waiting = "no version" if candidate is None else f"version {candidate.release.number}"
         raise InputError(f"version {version_number} does not wait for approval; {waiting} does")
     parts = Parts()
     if not state.releases.is_number_available(version_number):
         candidate, parts["learning"] = candidate.replace_number(state.version.number + 1), state.learning
-    return parts | {"releases": state.releases.deploy_candidate(candidate, state.log.next_index)}
+    return parts | {"releases": release_candidate(state, candidate)}
 
 
 def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:

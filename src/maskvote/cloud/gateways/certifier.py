@@ -32,7 +32,7 @@ from maskvote.runtime.host import Host
 class Certifier:
     """Each node signs the latest version and release that it knows to be committed.
 
-    `certified` and `certified_release` are None until two nodes have signed them under the current key set.
+    The certificates are None until two nodes have signed them under the current key set.
     `certified_teacher` belongs to `certified`, and is None in a labelled round.
     """
 
@@ -42,29 +42,35 @@ class Certifier:
         self._host, self._state, self._index = host, state, index
         self._cluster_id, self._signing_key = cluster_id, signing_key
         self._peers = [get_cloud_name(peer) for peer in range(CLOUD_NODE_COUNT) if peer != index]
-        self._version_key = self._release_key = (-1, -1)  # Each is a number and a key generation.
+        self._version_key = self._release_key = self._staged_key = (-1, -1)  # (number, key generation)
         self._signatures: dict[int, VersionSignature] = {}
         # Of versions that this node had not committed when they arrived. Such a version may never commit.
         self._early_signatures: dict[int, VersionSignature] = {}
         self.certified: CertifiedVersion | None = None
         self.certified_release: CertifiedRelease | None = None
+        self.certified_staged: CertifiedRelease | None = None
         self.certified_teacher: CertifiedTeacher | None = None
 
     def sign_version(self) -> None:
-        """Call after each commit; it acts if the version, the release or the key set has changed."""
-        version, release = self._state.version, self._state.release
-        generation = self._state.topology.key_set.generation
-        version_key, release_key = (
-            (version.number, generation),
-            (release.number if release else 0, generation),
+        """Call after each commit; it acts if the version, a release or the key set has changed."""
+        version, release, staged = (
+            self._state.version,
+            self._state.release,
+            self._state.releases.staged_release,
         )
-        if (version_key, release_key) == (self._version_key, self._release_key):
+        generation = self._state.topology.key_set.generation
+        version_key, release_key, staged_key = (
+            (item.number if item else 0, generation) for item in (version, release, staged)
+        )
+        if (version_key, release_key, staged_key) == (self._version_key, self._release_key, self._staged_key):
             return
         if version_key != self._version_key:
             self.certified = None
         if release_key != get_release_key(self.certified_release):
             self.certified_release = None
-        self._version_key, self._release_key = version_key, release_key
+        if staged_key != get_release_key(self.certified_staged):
+            self.certified_staged = None
+        self._version_key, self._release_key, self._staged_key = version_key, release_key, staged_key
         self._signatures[self._index] = self._create_signature(version, release, self._state.review.teacher)
         self._host.broadcast(self._peers, self._signatures[self._index])
         self._build_certificates()
@@ -109,6 +115,7 @@ class Certifier:
         self, version: Version, release: Release | None, teacher: Teacher | None
     ) -> VersionSignature:
         sign, cluster_id = self._signing_key.sign, self._cluster_id
+        staged = self._state.releases.staged_release
         return VersionSignature(
             version.number,
             self._state.topology.key_set.generation,
@@ -116,6 +123,8 @@ class Certifier:
             release.number if release else 0,
             sign(get_signed_release_content(cluster_id, release)) if release else b"",
             sign(get_signed_teacher_content(cluster_id, teacher)) if teacher else b"",
+            staged.number if staged else 0,
+            sign(get_signed_release_content(cluster_id, staged)) if staged else b"",
         )
 
     def _build_certificates(self) -> None:
@@ -141,10 +150,23 @@ class Certifier:
                 for signer, entry in received
                 if (entry.release_number, entry.key_generation) == self._release_key
             ]
-            content = get_signed_release_content(self._cluster_id, release)
-            if certificate := self._combine_signatures(content, signatures):
-                self.certified_release = CertifiedRelease(release, certificate, key_set)
-                self._host.record_event("release_certified", release_number=release.number)
+            self.certified_release = self._certify_release(release, signatures)
+        if self.certified_staged is None and (staged := self._state.releases.staged_release):
+            signatures = [
+                (signer, entry.staged_signature)
+                for signer, entry in received
+                if (entry.staged_number, entry.key_generation) == self._staged_key
+            ]
+            self.certified_staged = self._certify_release(staged, signatures)
+
+    def _certify_release(
+        self, release: Release, signatures: Sequence[tuple[int, bytes]]
+    ) -> CertifiedRelease | None:
+        content = get_signed_release_content(self._cluster_id, release)
+        if (certificate := self._combine_signatures(content, signatures)) is None:
+            return None
+        self._host.record_event("release_certified", release_number=release.number)
+        return CertifiedRelease(release, certificate, self._state.topology.key_set)
 
     def _certify_teacher(self, entries: Sequence[tuple[int, VersionSignature]]) -> bool:
         """Return False if the open round has a teacher that still lacks its certificate."""

@@ -7,14 +7,15 @@ from dataclasses import dataclass
 from maskvote.cloud.gateways.fan_out import MAX_UPDATE_DURATION_S
 from maskvote.cloud.gateways.round_deadline import Deadline
 from maskvote.protocol.backhaul_messages import GatewayState, RoundUpdate
+from maskvote.protocol.stages import Stage
 
 # Above this median time for an update, a retransmission costs more than the CPU time for a second copy.
 MIN_LATENCY_BOUND_ROUND_TRIP_S = 0.04
 # Up to this time for an update, the watchdog's wait leaves a failover under 3 s.
 MAX_UNPROBED_DURATION_S = 0.2
 
-# The certified release's number and key generation, and whether another release is pending.
-ReleaseView = tuple[tuple[int, int] | None, bool]
+# The certified release's number and key generation, whether another release is pending, and the stage.
+ReleaseView = tuple[tuple[int, int] | None, bool, Stage | None]
 
 
 @dataclass

@@ -76,7 +76,9 @@ class LineProber:
         assert update is not None
         level_size_bytes = 0 if update.base_number is None else len(self._state.version.publication.levels)
         encoded = msgspec.msgpack.encode(
-            msgspec.structs.replace(update, assignment=None, assignment_patch=None, release=None)
+            msgspec.structs.replace(
+                update, assignment=None, assignment_patch=None, release=None, staged_release=None
+            )
         )
         return len(encoded) + level_size_bytes
 

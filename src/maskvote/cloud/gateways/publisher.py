@@ -40,6 +40,7 @@ from maskvote.protocol.backhaul_messages import (
 from maskvote.protocol.level_diffs import encode_level_diff, replace_levels, replace_teacher_levels
 from maskvote.protocol.model_codec import encode_version_levels
 from maskvote.protocol.review_messages import CertifiedTeacher, RoundKind
+from maskvote.protocol.stages import Stage
 from maskvote.release.threshold import is_statistic_requested
 from maskvote.runtime.allocator import reserve_memory
 from maskvote.runtime.host import Host, Timer
@@ -162,7 +163,13 @@ class Publisher:
 
     def is_release_pending(self) -> bool:
         is_unsigned = self._state.release is not None and self._certifier.certified_release is None
+        is_unsigned |= self._state.releases.staged is not None and self._get_stage() is None
         return is_unsigned or self._state.release_job is not None
+
+    def _get_stage(self) -> Stage | None:
+        """Return None until the staged release is certified."""
+        staged = self._state.releases.staged
+        return None if staged is None or self._certifier.certified_staged is None else staged.stage
 
     def is_available(self, gateway: int) -> bool:
         """Whether a request sent now would find the gateway serving and on the open round."""
@@ -228,7 +235,11 @@ class Publisher:
             return
         is_publishable = self._certifier.certified is not None
         published = self._state.get_part_hashes(UPDATE_PARTS) if is_publishable else None
-        release = get_release_key(self._certifier.certified_release), self.is_release_pending()
+        release = (
+            get_release_key(self._certifier.certified_release),
+            self.is_release_pending(),
+            self._get_stage(),
+        )
         is_release_new = release != self._published_release and (release[0] is not None or not release[1])
         if published != self._published or is_release_new:
             self._published, self._published_release = published, release
@@ -355,6 +366,7 @@ class Publisher:
             None,
             self._get_schedule(),
             kind=get_round_kind(state),
+            stage=self._get_stage(),
         )
         selected, others = self._select_step(gateways)
         if others:
@@ -430,7 +442,11 @@ class Publisher:
         digest, districts = encoded.digest, list_gateway_districts(state, gateway)
         is_reassigned = digest != session.assignment_digest
         patch = encoded.patches.get(session.assignment_digest or b"") if is_reassigned else None
-        release, nonce = self._certifier.certified_release, held.nonce
+        release, staged, nonce = (
+            self._certifier.certified_release,
+            self._certifier.certified_staged,
+            held.nonce,
+        )
         known_round = held.version_number if nonce is None else 0
         cohorts, review_plans = get_district_cohorts(state), get_district_review_plans(state)
         teacher_key = shared.kind.teacher_number, shared.certified.key_set.generation
@@ -443,6 +459,7 @@ class Publisher:
             assignment_patch=patch,
             counted_votes=get_counted_votes(state, gateway, known_round),
             release=None if held.release_key == get_release_key(release) else release,
+            staged_release=None if held.staged_key == get_release_key(staged) else staged,
             teacher=None if held.review_keys.teacher == teacher_key else self._get_shortened_teacher(),
             review_plans={index: review_plans[index] for index in districts if index < len(review_plans)},
         )

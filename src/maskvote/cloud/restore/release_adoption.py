@@ -8,7 +8,7 @@ import msgspec
 from maskvote.cloud.gateways.gateway_session import GatewaySession
 from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.rounds.releaser import StaleResultError
-from maskvote.cloud.state.cluster_state import Change, ClusterState
+from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
 from maskvote.cloud.state.release_state import Candidate
 from maskvote.protocol.backhaul_messages import ReleaseRequest
 from maskvote.protocol.keys import TrustAnchor
@@ -26,14 +26,21 @@ def _is_release_lost(state: ClusterState, number: int) -> bool:
     return deployed_number < number < state.releases.min_number
 
 
-def _build_adoption(release: Release, state: ClusterState) -> Change:
-    """The release keeps its number, so no sensor downloads it again, and an older one displaces none."""
+def _build_adoption(release: Release, has_lost_stage: bool, now_s: float, state: ClusterState) -> Change:
+    """The release keeps its number, so no sensor downloads it again, and an older one displaces none.
+
+    Only with `has_lost_stage` does it get a new one, which takes the lost stage's release from its sample.
+    """
     if not _is_release_lost(state, release.number):
         raise StaleResultError
     releases, indexes = state.releases, state.releases.entry_indexes | {release.number: state.log.next_index}
     if releases.unapproved is not None and releases.unapproved.release.number == release.number:
         releases = msgspec.structs.replace(releases, unapproved=None, note="")
     deployed = Candidate(release, (state.find_retained_version(release.number) or state.version).publication)
+    if has_lost_stage:
+        parts = build_version_change(state, state.learning, now_s, has_release=True).parts
+        renumbered = deployed.replace_number(state.version.number + 1)
+        return Change({**parts, "releases": releases.deploy_candidate(renumbered, state.log.next_index)})
     return Change({"releases": msgspec.structs.replace(releases, deployed=deployed, entry_indexes=indexes)})
 
 
@@ -48,6 +55,7 @@ class ReleaseAdopter:
     ) -> None:
         self._host, self._anchor, self._state, self._proposer = host, anchor, state, proposer
         self._offers: dict[int, Release] = {}  # by gateway
+        self._overtaken_numbers: set[int] = set()  # of offered releases that a staged one has followed
         self._pending_numbers: set[int] = set()  # Every gateway offers the same release.
         self._sessions, self._rejected_gateways = sessions, set[int]()
 
@@ -57,13 +65,15 @@ class ReleaseAdopter:
             if (key := session.state and session.state.release_key) and _is_release_lost(state, key[0]):
                 self._host.send(session.name, ReleaseRequest())
 
-    def handle_offer(self, gateway: int, offered: CertifiedRelease) -> None:
+    def handle_offer(self, gateway: int, offered: CertifiedRelease, staged_number: int = 0) -> None:
         state = self._state
         if not (state.log.is_leader and _is_release_lost(state, offered.release.number)):
             return
         self._offers[gateway] = offered.release
         if is_release_certificate_valid(self._anchor, offered) and self._was_committed(offered):
             self._rejected_gateways.discard(gateway)
+            if staged_number > offered.release.number:
+                self._overtaken_numbers.add(offered.release.number)
             if offered.release.number not in self._pending_numbers:
                 self._pending_numbers.add(offered.release.number)
                 self._adopt_release(offered.release, self._host.clock.get_time_s() + OFFER_TIMEOUT_S)
@@ -78,9 +88,9 @@ class ReleaseAdopter:
         elif self._host.clock.get_time_s() < deadline_s and self._may_get_later_release(release.number):
             self._host.clock.call_later(POLL_INTERVAL_S, partial(self._adopt_release, release, deadline_s))
         else:
-            self._proposer.submit_change(
-                partial(_build_adoption, release), lambda _: self._pending_numbers.discard(release.number)
-            )
+            has_lost_stage = release.number in self._overtaken_numbers
+            build = partial(_build_adoption, release, has_lost_stage, self._host.schedule_clock.get_time_s())
+            self._proposer.submit_change(build, lambda _: self._pending_numbers.discard(release.number))
 
     def _may_get_later_release(self, number: int) -> bool:
         return any(

@@ -13,6 +13,7 @@ from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.rounds.stalls import StallRegister
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
 from maskvote.cloud.state.release_state import Candidate, ReleaseJob
+from maskvote.cloud.state.stages import release_candidate
 from maskvote.model.mask import compute_mask_hash
 from maskvote.protocol.entries import GateRecord, ReleaseProvenance
 from maskvote.protocol.releases import Release
@@ -22,6 +23,7 @@ from maskvote.runtime.host import Host, Timer
 INPUT_PARTS = ("release_jobs", "releases", "trusted")
 RETRY_DELAY_S = 30.0
 APPROVAL_NOTE = "it waits for `maskvote approve`"
+STAGED_NOTE = "it went to a sample first; see `maskvote releases list`"
 
 logger = logging.getLogger(__name__)
 
@@ -61,7 +63,10 @@ def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: floa
         if not releases.is_number_available(number):
             version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
             candidate = candidate.replace_number(state.version.number + 1)
-        releases = releases.deploy_candidate(candidate, state.log.next_index)
+        if job.is_forced:
+            releases = releases.deploy_candidate(candidate, state.log.next_index)
+        elif (releases := release_candidate(state, candidate)).staged is not None:
+            note = STAGED_NOTE
     finding, mask_hash = result.note or result.approval_reason, compute_mask_hash(result.publication)
     inputs = _describe_inputs(state, job)
     return Change(

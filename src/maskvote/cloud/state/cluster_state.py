@@ -48,6 +48,7 @@ from maskvote.protocol.entries import (
 )
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology, get_quorum_size
 from maskvote.protocol.releases import Release
+from maskvote.protocol.stages import StageVerdict
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.release.computation import RELEASE_INTERVAL, is_release_due
 from maskvote.training.cohort import Cohort, CohortIndex, CohortProgress, estimate_missed_share
@@ -108,6 +109,7 @@ class Change:
     round: RoundRecord | None = None
     command: CommandRecord | None = None
     gate: GateRecord | None = None
+    stage_verdict: StageVerdict | None = None
 
 
 class ClusterState:
@@ -204,8 +206,9 @@ class ClusterState:
 
     @property
     def release_job(self) -> ReleaseJob | None:
-        """The job that the leader computes now."""
-        return next(iter(self.release_jobs), None)
+        """The job that the leader computes now. Only a rollback's does not wait for a stage's verdict."""
+        job = next(iter(self.release_jobs), None)
+        return job if job is not None and (job.is_forced or self.releases.staged is None) else None
 
     @property
     def sensor_districts(self) -> NDArray[np.int64]:

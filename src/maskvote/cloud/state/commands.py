@@ -36,6 +36,7 @@ Generation = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 UnixTime = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 Outcome = Literal["leak", "no_leak", "unknown"]
+StageMode = Literal["auto", "always", "never"]
 
 
 class BaseCommand(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="action"):
@@ -86,6 +87,7 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
     gateway_duty_cycle: Annotated[float, msgspec.Meta(ge=MIN_DUTY_CYCLE, le=1)] | None = None
     broadcast_address: Annotated[str, msgspec.Meta(max_length=100)] | None = None  # empty for unicast
     poll_interval_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_POLL_INTERVAL_S)] | None = None  # 0: fitted
+    stages: StageMode | None = None
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):

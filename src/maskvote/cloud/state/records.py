@@ -28,6 +28,10 @@ def encode_change(
     deployed = releases.deployed if isinstance(releases, Releases) else None
     if deployed is not None and deployed.release == state.release:
         deployed = None
+    staged = releases.staged.candidate if isinstance(releases, Releases) and releases.staged else None
+    if staged is not None and staged.release == state.releases.staged_release:
+        staged = None
+    candidate = deployed or staged
     teacher = review.teacher if isinstance(review := change.parts.get(REVIEW_PART), ReviewState) else None
     record = EntryRecord(
         now_s,
@@ -39,8 +43,10 @@ def encode_change(
         release=deployed.release if deployed else None,
         gate=change.gate,
         is_release_due=bool(change.parts.get("release_jobs")),
-        release_source=_find_foreign_source(state, deployed, version) if deployed else None,
+        release_source=_find_foreign_source(state, candidate, version) if candidate else None,
         teacher=teacher if teacher != state.review.teacher else None,
+        staged_release=staged.release if staged else None,
+        stage_verdict=change.stage_verdict,
     )
     parts = {**change.parts, **build_cohort_parts(state, change)}
     if "trusted" in parts and parts["trusted"] != state.log.get_part("trusted"):

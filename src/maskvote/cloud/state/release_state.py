@@ -4,6 +4,7 @@ import msgspec
 
 from maskvote.model.mask import Publication
 from maskvote.protocol.releases import Release
+from maskvote.protocol.stages import Stage
 from maskvote.release.gate import ReleaseState
 from maskvote.training.optimizer import OptimizerState
 
@@ -34,6 +35,15 @@ class Candidate(msgspec.Struct, frozen=True):
         return Candidate(msgspec.structs.replace(self.release, number=number), self.source, self.gate_state)
 
 
+class StagedRelease(msgspec.Struct, frozen=True):
+    """A candidate that only a sample gets. `stage_number` counts from 1, and began in `entry_index`."""
+
+    candidate: Candidate
+    stage: Stage
+    stage_number: int
+    entry_index: int
+
+
 class Releases(msgspec.Struct, frozen=True):
     """`unapproved` has passed the gate. `note` says why the last candidate is not deployed, or is empty.
 
@@ -46,10 +56,15 @@ class Releases(msgspec.Struct, frozen=True):
     note: str = ""
     entry_indexes: dict[int, int] = {}
     min_number: int = 0
+    staged: StagedRelease | None = None
 
     @property
     def gate_state(self) -> ReleaseState:
         return ReleaseState() if self.deployed is None else self.deployed.gate_state
+
+    @property
+    def staged_release(self) -> Release | None:
+        return None if self.staged is None else self.staged.candidate.release
 
     @property
     def is_deployed_superseded(self) -> bool:
@@ -59,7 +74,9 @@ class Releases(msgspec.Struct, frozen=True):
 
     def is_number_available(self, number: int) -> bool:
         """A job or candidate from before a restore needs a new version, since release numbers only rise."""
-        return number >= self.min_number and (self.deployed is None or number > self.deployed.release.number)
+        latest = self.deployed if self.staged is None else self.staged.candidate
+        return number >= self.min_number and (latest is None or number > latest.release.number)
 
     def deploy_candidate(self, candidate: Candidate, entry_index: int) -> "Releases":
+        """It ends any stage, since its number is no lower than the staged release's."""
         return Releases(candidate, entry_indexes=self.entry_indexes | {candidate.release.number: entry_index})

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from maskvote.cloud.state.operators import RadioBudget
+from maskvote.cloud.state.release_policy import ReleasePolicy
 from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name, parse_node_name
@@ -276,6 +277,7 @@ class LocalCluster:
             clouds=clouds,
             gateways=gateways,
             start_time_s=START_TIME_S,
+            release_policy=ReleasePolicy(stages="never"),  # Simulated sensors have no nights to compare.
             cloud_overrides=self.timeouts.cloud,
             gateway_overrides=self.timeouts.gateway
             | {

@@ -20,22 +20,16 @@ def run_simulation(
         bool, typer.Option("--duty-cycle", help="Limit the gateways, and flood them.")
     ] = False,
     broadcast: Annotated[bool, typer.Option("--broadcast", help="Broadcast each round's release.")] = False,
+    stages: Annotated[bool, typer.Option("--stages", help="Release each round in stages.")] = False,
 ) -> None:
     """Run seeded fault schedules; exit with status 1 if any breaks a promise or does not converge."""
+    modes = review, duty_cycle, broadcast, stages
     if count == 1:
-        print(
-            dict(
-                run_schedule(
-                    seed, print, has_review=review, has_duty_cycle=duty_cycle, has_broadcasts=broadcast
-                )
-            )
-        )
+        print(dict(run_schedule(seed, print, None, *modes)))
         return
     start_s, failure_count = time.monotonic(), 0
     totals: Counter[str] = Counter()
-    for result in sweep_seeds(
-        range(seed, seed + count), processes or os.cpu_count() or 1, review, duty_cycle, broadcast
-    ):
+    for result in sweep_seeds(range(seed, seed + count), processes or os.cpu_count() or 1, *modes):
         totals += result.counts
         if result.failure is not None:
             failure_count += 1

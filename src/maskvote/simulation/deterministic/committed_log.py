@@ -64,7 +64,8 @@ class CommittedLog:
             self.discarded_rounds.update(other.version_number for other in discarded if other.version)
         if record.release is not None:
             self.release_number = record.release.number
-            self.release_hashes[record.release.number] = compute_release_hash(record.release)
+        if (release := record.release or record.staged_release) is not None:
+            self.release_hashes[release.number] = compute_release_hash(release)
         if record.version is not None:
             self.version_hashes[record.version.number] = compute_version_hash(record.version)
         if record.round is not None:

@@ -22,6 +22,7 @@ from maskvote.simulation.deterministic.faults import FaultInjector
 from maskvote.simulation.deterministic.field import FieldActivity
 from maskvote.simulation.deterministic.operator_actions import EXTRA_SENSOR_COUNT, OperatorActions
 from maskvote.simulation.deterministic.reads import Reader
+from maskvote.simulation.deterministic.stages import StageActivity
 
 GATEWAY_COUNTS = (3, 4, 4, 5, 6)
 ROUND_PERIOD_S = 2.0
@@ -42,13 +43,14 @@ def run_schedule(
     has_review: bool = False,
     has_duty_cycle: bool = False,
     has_broadcasts: bool = False,
+    has_stages: bool = False,
 ) -> Counter[str]:
     """Return counts of what the schedule covered. Raise ViolationError, or whatever a node raises."""
     logger, handler = logging.getLogger("maskvote"), _FailureHandler(logging.ERROR)
     logger.addHandler(handler)
     try:
         return Schedule(
-            seed, write_trace, is_relayed, has_review, has_duty_cycle, has_broadcasts
+            seed, write_trace, is_relayed, has_review, has_duty_cycle, has_broadcasts, has_stages
         ).run_phases()
     finally:
         logger.removeHandler(handler)
@@ -73,6 +75,7 @@ class Schedule:
     rounds, in which the extra sensors abstain; without such a round, no sensor has labels.
     With `has_duty_cycle`, the gateways have one, and a flood of hellos accompanies the faults.
     With `has_broadcasts`, every round has a release, which the gateways broadcast among injected frames.
+    With `has_stages`, every round has a release, which goes to half of the sensors first.
     """
 
     def __init__(
@@ -83,7 +86,9 @@ class Schedule:
         has_review: bool = False,
         has_duty_cycle: bool = False,
         has_broadcasts: bool = False,
+        has_stages: bool = False,
     ) -> None:
+        self._has_stages = has_stages
         self._gateway_count = count = GATEWAY_COUNTS[seed % len(GATEWAY_COUNTS)]
         districts, review_step = (*range(count), *range(EXTRA_SENSOR_COUNT)), seed // 2 % REVIEW_STEP_COUNT
         deployment = create_deployment(
@@ -123,6 +128,8 @@ class Schedule:
         cluster.boot_machines()
         if cluster.has_broadcasts:
             self._actions.operator.submit_command(commands.Configure(release_interval_rounds=1))
+        if self._has_stages:
+            StageActivity(cluster, self._actions.operator, FAULT_PHASE_S)
         self._schedule_faults()
         cluster.scheduler.run_for(FAULT_PHASE_S)
         self._record_event("cluster", "HEALED", {})
@@ -222,6 +229,8 @@ class Schedule:
                     "entry_repaired",
                     "labels_received",
                     "report_acknowledged",
+                    "release_staged",
+                    "stage_ended",
                 )
             }
         )

@@ -23,38 +23,19 @@ class ScheduleResult:
     failure: str | None
 
 
-def check_seed(
-    seed: int, has_review: bool = False, has_duty_cycle: bool = False, has_broadcasts: bool = False
-) -> ScheduleResult:
+def check_seed(seed: int, *modes: bool, **named_modes: bool) -> ScheduleResult:
+    """The modes are the arguments of `run_schedule` from `has_review` on."""
     try:
-        return ScheduleResult(
-            seed,
-            run_schedule(
-                seed, has_review=has_review, has_duty_cycle=has_duty_cycle, has_broadcasts=has_broadcasts
-            ),
-            None,
-        )
+        return ScheduleResult(seed, run_schedule(seed, None, None, *modes, **named_modes), None)
     except (ViolationError, Exception) as error:
         return ScheduleResult(seed, Counter(), f"{type(error).__name__}: {error}")
 
 
-def _check_seed_in_worker(
-    has_review: bool, has_duty_cycle: bool, has_broadcasts: bool, seed: int
-) -> ScheduleResult:
+def _check_seed_in_worker(modes: tuple[bool, ...], seed: int) -> ScheduleResult:
     with threadpool_limits(1):
-        return check_seed(seed, has_review, has_duty_cycle, has_broadcasts)
+        return check_seed(seed, *modes)
 
 
-def sweep_seeds(
-    seeds: Sequence[int],
-    process_count: int,
-    has_review: bool = False,
-    has_duty_cycle: bool = False,
-    has_broadcasts: bool = False,
-) -> Iterator[ScheduleResult]:
+def sweep_seeds(seeds: Sequence[int], process_count: int, *modes: bool) -> Iterator[ScheduleResult]:
     with open_pool(process_count, "spawn") as pool:
-        yield from pool.map(
-            partial(_check_seed_in_worker, has_review, has_duty_cycle, has_broadcasts),
-            seeds,
-            chunksize=SEEDS_PER_TASK,
-        )
+        yield from pool.map(partial(_check_seed_in_worker, modes), seeds, chunksize=SEEDS_PER_TASK)

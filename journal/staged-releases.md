@@ -1,0 +1,52 @@
+# Releases go to a sample first
+
+**Problem.** Every release reached all sensors at once, on the evidence of a few hundred trusted clips.
+
+## The mechanism
+
+| Option | Verdict |
+|---|---|
+| Sensors keep two releases, and score with both | Needs a wire change, and a second mask in the C sensor's flash |
+| **The sample takes the release as any other, and the cloud keeps the previous scores** | Chosen. Both sensors already score their last 16 nights again, so the radio format and the firmware stay as they are |
+| Whole districts as the sample | Two gateways would own it, and it confounds the release with the pipe material |
+
+- **A stop gives the deployed mask a new number,** since the sample accepts no lower one. The whole fleet downloads it, as after a rollback. Serving it only to the sample would leave
+  two numbers for one mask in every later comparison. The alarm rule is carried over, or a large fleet's alarms would wait for the rollout.
+- **A sensor gets the staged release only once it holds the deployed one.** Otherwise a stage that follows a release closely has no pairs.
+- **A later candidate waits for the verdict, as a job.** If it replaced the staged one, the sample's two latest scores would both be of staged releases, and the gate would have compared it with the wrong release.
+- **A timeout decides nothing.** Whoever can withhold reports could force any default verdict. The stage goes on, and `status` asks the operator.
+- **A restore does not resume a stage,** which may have been stopped after the backup. The candidate waits for `approve`.
+- **Labelled sensors are sampled more often.** With labels at 2% of the sensors, a uniform 2,000 would have 40.
+- **Labels from before the release count,** unlike in `evaluate`: at a stage there are no others. That favors a release that has memorized them.
+
+## The statistic
+
+The liars report the opposite of their claim under the deployed release, and then the claim, so each contributes 100 points. A plain mean moves by 10 points.
+
+We compared estimators on trained versions of 400 sensors (four families, seed 1), with 200 in the sample; `python -m experiments.stage_statistics` repeats that.
+Each got the limit at which it stops 3% of the opposed releases that are 0.5 to 3 points better. The figure is the share of vouched releases, 5 points worse, that it then stops.
+
+| Estimator | Stopped |
+|---|---|
+| mean | 0% |
+| mean, clipped to 25 points | 2% |
+| mean, clipped to 10 points | 30% |
+| signs | 36% |
+| winsorized mean | 11% |
+| **trimmed mean** | 41% |
+| trimmed mean of soft scores | 50% |
+
+The first guess was a clipped mean. It fails, because real differences are concentrated: most sensors have none, and a few lose most of their leak clips. For the same reason every estimator misses many
+regressions. The worse versions had one material's leaks hidden, which harms little more than the share of sensors that must be trimmed. The soft score gains somewhat, but needs each release's scale of scores,
+and each clip's score, which a report lacks. Not tried: using the scores of a district's other sensors to confirm those that lost accuracy.
+
+A loss that is spread over the sensors is found reliably. These are the shares stopped of 300 scripted releases (`tests/field/scripted_scores.py`, seeds 0 to 299), with a third of the sensors at a leak:
+
+| Labelled sensors in the sample | 5 points worse, vouched | Equal, opposed | 1 better, opposed |
+|---|---|---|---|
+| 50 | 50%, and 28% undecided | 7% | 1% |
+| 100 | 82%, and 8% undecided | 12% | 2% |
+| 200 | 95% | 21% | 1% |
+| 600 | 100% | 26% | 0% |
+
+Trimming halves the loss, to 2.7 points, and opposing liars move an equal release by 1.1, hence the limit of 1.5. Where the two errors compete, it prefers to keep the deployed release.

@@ -1,0 +1,209 @@
+"""Every cloud node compares a staged release with the deployed one, and the leader commits the verdict.
+
+The comparison derives from the reports and the log alone, so a new leader has it already.
+"""
+
+from dataclasses import replace as replace_field
+from itertools import islice
+
+import numpy as np
+from msgspec.structs import replace
+
+from maskvote.cloud.field.calibration import NoChangeError, RolloutTimer
+from maskvote.cloud.field.paired_scores import count_paired_clips
+from maskvote.cloud.field.sensor_nights import date_journal
+from maskvote.cloud.field.sensor_rows import SensorRowIndex
+from maskvote.cloud.field.tables import POLICY_PART, get_alarm_policy, get_calendar
+from maskvote.cloud.reports.records import Record
+from maskvote.cloud.reports.service import ReportService
+from maskvote.cloud.rounds.proposer import Proposer
+from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.release_state import Releases
+from maskvote.cloud.state.stages import count_stages, list_sampled_sensors, widen_stage
+from maskvote.field.stage_comparison import (
+    COUNTS_SHAPE,
+    Assessment,
+    SampleCounts,
+    assess_stage,
+    compare_releases,
+)
+from maskvote.protocol.stages import FieldComparison, StageVerdict, compute_ranks
+from maskvote.runtime.host import Host
+
+STAGE_TIMER_TABLE = "stage_age"
+CHECK_INTERVAL_S, STEP_DELAY_S, SENSORS_PER_STEP = 1.0, 0.005, 8
+# In longest sleeps. A sensor gets the release in one wake, and reports its scores in the next.
+SETTLING_SLEEP_COUNT, TIMEOUT_SLEEP_COUNT = 2, 4
+SAMPLE_PARTS = ("releases", "fleet", "next_fleet")
+
+
+def build_stage_change(state: ClusterState, verdict: StageVerdict, now_s: float) -> Change:
+    releases, index = state.releases, state.log.next_index
+    staged, deployed = releases.staged, releases.deployed
+    assert staged is not None and deployed is not None
+    if verdict.decision == "widen":
+        return Change({"releases": widen_stage(state, staged)}, stage_verdict=verdict)
+    if verdict.decision == "deploy":
+        return Change({"releases": releases.deploy_candidate(staged.candidate, index)}, stage_verdict=verdict)
+    # The sample accepts only a higher number, so the deployed mask gets that of a new version.
+    parts = dict(build_version_change(state, state.learning, now_s, has_release=True).parts)
+    number, note = state.version.number + 1, f"version {verdict.release_number} is stopped: {verdict.reason}"
+    parts["releases"] = replace(releases.deploy_candidate(deployed.replace_number(number), index), note=note)
+    if (policy := get_alarm_policy(state)).release_number == deployed.release.number:
+        parts[POLICY_PART] = replace(policy, release_number=number)  # No alarm waits for a new rule then.
+    return Change(parts, stage_verdict=verdict)
+
+
+class StageMonitor:
+    def __init__(
+        self,
+        host: Host,
+        state: ClusterState,
+        proposer: Proposer,
+        reports: ReportService,
+        labels: SensorRowIndex,
+    ) -> None:
+        self._host, self._state, self._proposer = host, state, proposer
+        self._reports, self._labels = reports, labels
+        self.timer = RolloutTimer(host, STAGE_TIMER_TABLE)
+        self._part_hashes: tuple[bytes, ...] = ()
+        self._numbers: tuple[int, int] | None = None  # of the deployed and the staged release
+        self._rows: dict[int, int] = {}  # of the next arrays, by sensor
+        self._sensors = np.zeros(0, np.intp)
+        self._label_entries = np.zeros(0, np.uint32)  # that the counts include
+        self._sample = SampleCounts(
+            np.zeros((0, *COUNTS_SHAPE), np.int64), np.zeros(0, np.int64), np.zeros(0, np.bool_)
+        )
+        self._queue: dict[int, None] = {}  # an ordered set of sensors
+        self._comparison: FieldComparison | None = None
+        self._is_proposing = False
+        reports.records.add_listener(self._queue_sensor)
+
+    def get_comparison(self) -> FieldComparison | None:
+        """Return None without a stage. The result may lack the last seconds' reports."""
+        self._update_sample()
+        if self._comparison is None and self._numbers is not None:
+            self._comparison = compare_releases(self._sample)
+        return self._comparison
+
+    def is_overdue(self) -> bool:
+        """Whether the stage has no verdict after its timeout. It goes on, but the operator should decide."""
+        return self._has_lasted(TIMEOUT_SLEEP_COUNT)
+
+    def describe_stage(self) -> str:
+        """Return what the stage waits for, or nothing without a stage."""
+        staged, deployed = self._state.releases.staged, self._state.release
+        if staged is None or deployed is None or (assessment := self._assess_stage()) is None:
+            return ""
+        number, stage_count = (
+            staged.stage.release_number,
+            max(staged.stage_number, count_stages(self._state.fleet)),
+        )
+        state = "has no verdict after the timeout of" if self.is_overdue() else "is in"
+        return (
+            f"version {number} {state} stage {staged.stage_number} of {stage_count}: {assessment.reason}; "
+            f"`maskvote approve {number}` deploys it, and `maskvote rollback {deployed.number}` stops it"
+        )
+
+    def add_comparison(self, change: Change) -> Change:
+        """Record the figures so far in a command's entry, if that ends the stage."""
+        staged, releases = self._state.releases.staged, change.parts.get("releases")
+        if staged is None or not isinstance(releases, Releases) or releases.staged == staged:
+            return change
+        comparison = self.get_comparison()
+        assert comparison is not None
+        return replace_field(
+            change, stage_verdict=StageVerdict(staged.stage.release_number, None, "", comparison)
+        )
+
+    def run_check(self) -> None:
+        """Count the new reports and propose a due verdict, now and from then on."""
+        delay_s = CHECK_INTERVAL_S
+        if self._reports.is_synchronized and self._state.releases.staged is not None:
+            self._update_sample()
+            self._queue_relabelled_sensors()
+            for sensor in list(islice(self._queue, SENSORS_PER_STEP)):
+                self._count_clips(sensor)
+            if self._queue:
+                delay_s = STEP_DELAY_S
+            else:
+                self._propose_verdict()
+        self._host.clock.call_later(delay_s, self.run_check)
+
+    def _has_lasted(self, sleep_count: int) -> bool:
+        staged = self._state.releases.staged
+        limit_s = sleep_count * self._state.cohort.plan.max_sleep_s
+        return staged is not None and self.timer.update_age_s(staged.entry_index, 0.0) >= limit_s
+
+    def _update_sample(self) -> None:
+        """Keep the counts of the sensors that stay, as when the stage widens or a sensor is revoked."""
+        state = self._state
+        if (hashes := state.get_part_hashes(SAMPLE_PARTS)) == self._part_hashes:
+            return
+        staged, deployed, previous_numbers = state.releases.staged, state.release, self._numbers
+        self._part_hashes, self._comparison = hashes, None
+        if staged is None or deployed is None:
+            self._numbers, self._rows, self._queue = None, {}, {}
+            return
+        self._numbers, stage = (deployed.number, staged.stage.release_number), staged.stage
+        sensors = list_sampled_sensors(state.fleet, stage)
+        sensors = sensors[~state.next_fleet.get_revoked()[sensors]]
+        sensors = sensors[np.argsort(compute_ranks(stage.seed + 1, sensors))]
+        held_rows = self._rows if self._numbers == previous_numbers else {}
+        sources = np.array([held_rows.get(sensor, -1) for sensor in sensors.tolist()], np.intp)
+        counts, entries = np.zeros((len(sensors), *COUNTS_SHAPE), np.int64), np.zeros(len(sensors), np.uint32)
+        is_held = sources >= 0
+        counts[is_held], entries[is_held] = (
+            self._sample.counts[sources[is_held]],
+            self._label_entries[sources[is_held]],
+        )
+        self._sample = SampleCounts(counts, state.sensor_districts[sensors], stage.select_sensors(sensors))
+        self._sensors, self._label_entries = sensors, entries
+        self._rows = {sensor: row for row, sensor in enumerate(sensors.tolist())}
+        self._queue = {
+            sensor: None for sensor in self._rows if sensor in self._queue or sensor not in held_rows
+        }
+
+    def _queue_sensor(self, sensor: int) -> None:
+        if sensor in self._rows:
+            self._queue[sensor] = None
+
+    def _queue_relabelled_sensors(self) -> None:
+        entries = self._labels.get_latest_entries()[self._sensors]
+        self._queue |= dict.fromkeys(self._sensors[entries != self._label_entries].tolist())
+        self._label_entries = entries
+
+    def _count_clips(self, sensor: int) -> None:
+        assert self._numbers is not None
+        calendar, now_s = get_calendar(self._state), self._reports.clock.get_time_s()
+        record = Record(self._reports.records.get_row(sensor))
+        journals = [date_journal(journal, calendar, now_s) for journal in record.list_journals()]
+        deployed = record.find_previous_scores(self._numbers[0])
+        counts = count_paired_clips(journals, self._labels.read_rows(sensor), deployed, self._numbers[1])
+        self._sample.counts[self._rows[sensor]], self._comparison = counts, None
+        del self._queue[sensor]
+
+    def _assess_stage(self) -> Assessment | None:
+        staged, comparison = self._state.releases.staged, self.get_comparison()
+        if staged is None or comparison is None:
+            return None
+        is_last = staged.stage_number >= count_stages(self._state.fleet)
+        return assess_stage(comparison, is_last, self._has_lasted(SETTLING_SLEEP_COUNT))
+
+    def _propose_verdict(self) -> None:
+        assessment, comparison, log = self._assess_stage(), self.get_comparison(), self._state.log
+        if assessment is None or assessment.decision is None or comparison is None or self._numbers is None:
+            return
+        verdict, hashes = StageVerdict(self._numbers[1], *assessment, comparison), self._part_hashes
+
+        def build_change(state: ClusterState) -> Change:
+            if state.get_part_hashes(SAMPLE_PARTS) != hashes:
+                raise NoChangeError
+            return build_stage_change(state, verdict, self._host.schedule_clock.get_time_s())
+
+        def handle_outcome(_: int | Exception) -> None:
+            self._is_proposing = False
+
+        if log.is_leader and not self._is_proposing and log.get_wait_reason() is None:
+            self._is_proposing = True
+            self._proposer.submit_change(build_change, handle_outcome)

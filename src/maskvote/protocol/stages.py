@@ -1,0 +1,65 @@
+"""A staged release goes to a random sample of the fleet first, whose scores decide on the rest."""
+
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from maskvote.model.public_random import generate_words
+
+Decision = Literal["widen", "deploy", "stop"]
+
+
+class Stage(msgspec.Struct, frozen=True, array_like=True):
+    """A sensor is in the sample if its rank is below its stratum's element of `rank_limits`.
+
+    Those of labelled sensors are no lower than the first, which alone gives a uniform sample.
+    """
+
+    release_number: int
+    seed: int
+    rank_limits: tuple[int, int, int]
+
+    def select_sensors(self, sensors: ArrayLike, strata: ArrayLike = 0) -> NDArray[np.bool_]:
+        return np.asarray(compute_ranks(self.seed, sensors) < np.take(self.rank_limits, np.asarray(strata)))
+
+
+def compute_ranks(seed: int, sensors: ArrayLike) -> NDArray[np.int64]:
+    return (generate_words(seed, sensors) >> np.uint64(32)).astype(np.int64)
+
+
+class PairedRates(msgspec.Struct, frozen=True):
+    """The percentage of clips that each release calls a leak, as a mean over `sensor_count` sensors.
+
+    Lying sensors can move those two means. `change` is their robust difference, in points. It and its
+    `standard_error` are None if the sensors are too few.
+    """
+
+    sensor_count: int = 0
+    deployed_rate: float | None = None
+    staged_rate: float | None = None
+    change: float | None = None
+    standard_error: float | None = None
+
+
+class FieldComparison(msgspec.Struct, frozen=True):
+    """`paired_count` of the sample's sensors have reported the same clips under both releases.
+
+    `alarms` has all clips without a leak label, and counts uncertain ones as leaks.
+    """
+
+    sample_size: int
+    paired_count: int
+    leak: PairedRates
+    no_leak: PairedRates
+    alarms: PairedRates
+
+
+class StageVerdict(msgspec.Struct, frozen=True):
+    """The end of a stage. `decision` is None if an operator's command ended it."""
+
+    release_number: int
+    decision: Decision | None
+    reason: str
+    comparison: FieldComparison

@@ -1,0 +1,25 @@
+"""Staged releases on real processes."""
+
+from tests.cli.staged_fleet import ScriptedFleet, create_cluster
+
+SENSOR_COUNT = 400
+
+
+def test_worse_release_stops_at_its_first_stage_and_a_better_one_is_deployed_although_a_tenth_lie(tmp_path):
+    with create_cluster(tmp_path, SENSOR_COUNT, 3) as cluster:
+        fleet = ScriptedFleet(cluster, SENSOR_COUNT, 1)
+        fleet.deploy_first_release()
+        worse = fleet.try_release(-10, is_vouching=True)
+        assert [row["event"] for row in worse["events"]] == ["computed", "staged", "stopped"]
+        assert worse["field"]["no_leak"]["staged_rate"] < worse["field"]["no_leak"]["deployed_rate"]
+        number = worse["release"]["number"]
+        assert (
+            sum(sensor.release == number for sensor in fleet.sensors) <= worse["field"]["sample_size"] < 220
+        )
+        assert "ROBUST CHANGE" in cluster.run("releases", "show", number)
+        assert f"version {number} is stopped: labelled accuracy" in cluster.run("status")
+        assert fleet.try_release(3, is_vouching=False)["release"]["status"] == "deployed"
+        statuses = [row["status"] for row in cluster.run_json("releases", "list")]
+        assert statuses == ["replaced", "stopped", "replaced", "deployed"]
+        cluster.run("configure", "--stages", "never")
+        assert "Stages: never" in cluster.run("configure")

@@ -1,0 +1,101 @@
+"""The verdict on a stage, from paired counts."""
+
+import numpy as np
+import pytest
+from scipy.stats import trim_mean
+
+from maskvote.field.stage_comparison import (
+    COUNTS_SHAPE,
+    ClipGroup,
+    SampleCounts,
+    assess_stage,
+    compare_releases,
+    count_possible_liars,
+)
+from tests.field.scripted_scores import CLIPS_PER_NIGHT, NIGHT_COUNT, ScriptedScores
+
+CLIP_COUNT = NIGHT_COUNT * CLIPS_PER_NIGHT
+
+
+def build_sample(scores, deployed, staged, groups=(ClipGroup.NO_LEAK, ClipGroup.LEAK), district_count=20):
+    sensors = np.arange(len(deployed))
+    counts = np.zeros((len(sensors), *COUNTS_SHAPE), np.int64)
+    rows = np.column_stack([np.full(len(sensors), CLIP_COUNT), deployed.sum(axis=1), staged.sum(axis=1)])
+    counts[:, ClipGroup.ALARMS] = rows * ~scores.has_leak[:, None] if groups else rows
+    if groups:
+        counts[sensors, np.take(groups, scores.has_leak)] = rows
+    return SampleCounts(counts, sensors % district_count, np.ones(len(sensors), np.bool_))
+
+
+def create_sample(seed, gain, is_vouching, sensor_count=200, **options):
+    """The liars have prepared their claim with their scores under the deployed release."""
+    scores = ScriptedScores(sensor_count, seed)
+    deployed, staged = scores.draw_release(90), scores.draw_release(90 + gain)
+    deployed, staged = scores.add_lies(deployed, not is_vouching), scores.add_lies(staged, is_vouching)
+    return build_sample(scores, deployed, staged, **options)
+
+
+def get_decision(sample, is_last=True, has_settled=False):
+    return assess_stage(compare_releases(sample), is_last, has_settled).decision
+
+
+def test_worse_releases_stop_although_a_tenth_vouch_for_them():
+    assert [get_decision(create_sample(seed, -5, True, 600), False) for seed in range(20)].count("stop") >= 19
+
+
+def test_better_releases_pass_although_a_tenth_oppose_them():
+    assert [get_decision(create_sample(seed, 1, False, 600)) for seed in range(20)].count("deploy") >= 19
+    assert get_decision(create_sample(0, 1, False, 600), is_last=False) == "widen"
+
+
+def test_change_is_the_trimmed_mean():
+    sample = create_sample(0, -5, True)
+    counts = sample.counts[:, ClipGroup.LEAK][sample.counts[:, ClipGroup.LEAK, 0] > 0]
+    differences = 100 * (counts[:, 2] - counts[:, 1]) / CLIP_COUNT
+    expected = trim_mean(differences, (count_possible_liars(len(counts)) + 0.5) / len(counts))
+    assert compare_releases(sample).leak.change == pytest.approx(expected, abs=0.01)
+
+
+def test_without_labels_a_jump_of_alarms_stops_a_release_and_liars_cannot_fake_one():
+    scores = ScriptedScores(200, 1)
+    scores.has_leak[:] = False
+    deployed = scores.add_lies(scores.draw_release(97), True)
+    assert get_decision(build_sample(scores, deployed, scores.draw_release(85), ())) == "stop"
+    opposed = build_sample(scores, deployed, scores.add_lies(scores.draw_release(97), False), ())
+    decision, reason = assess_stage(compare_releases(opposed), True, False)
+    assert decision == "deploy" and "too few have leak labels" in reason
+
+
+def test_own_labels_count_only_if_their_sensors_outnumber_all_possible_liars():
+    own_groups = ClipGroup.OWN_NO_LEAK, ClipGroup.OWN_LEAK
+    assert get_decision(create_sample(2, -8, True, groups=own_groups)) == "stop"
+    sample = create_sample(2, 1, False, groups=())
+    sample.counts[ScriptedScores(200, 2).liars, ClipGroup.OWN_LEAK] = CLIP_COUNT, CLIP_COUNT, 0
+    assert compare_releases(sample).leak.change is None
+    assert get_decision(sample) == "deploy"
+
+
+@pytest.mark.parametrize(
+    ("reported_count", "has_settled", "expected"),
+    [(0, True, None), (119, True, None), (120, True, "deploy"), (179, False, None), (180, False, "deploy")],
+)
+def test_verdict_needs_a_turnout(reported_count, has_settled, expected):
+    sample = create_sample(3, 3, False)
+    sample.counts[reported_count:] = 0
+    assert get_decision(sample, has_settled=has_settled) == expected
+
+
+@pytest.mark.parametrize("sensor_count", [0, 1, 5])
+def test_tiny_sample_has_no_verdict(sensor_count):
+    assert get_decision(create_sample(4, -20, True, sensor_count), has_settled=True) is None
+
+
+@pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, "deploy")])
+def test_gateways_of_a_dominant_district_cannot_force_or_block_a_verdict(gain, expected):
+    """The district has 60% of the sample. Its gateways forward only the reports that oppose the truth."""
+    sample = create_sample(5, gain, gain < 0, 1000)
+    is_dominant = np.random.default_rng(0).random(1000) < 0.6
+    sample.districts[is_dominant] = 20
+    changes = sample.counts[:, :2, 2] - sample.counts[:, :2, 1]
+    sample.counts[is_dominant & ((changes[:, 1] - changes[:, 0]) * gain >= 0)] = 0
+    assert get_decision(sample, has_settled=True) == expected
