@@ -82,6 +82,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [A log starts only under a root-signed incarnation](incarnations.md)
 - [Reads in an outage](reads-in-an-outage.md)
 - [Releases are log entries](releases-as-entries.md)
+- [Releases go to a sample first](staged-releases.md)
 - [When a round may close](round-quorum.md)
 - [Copying votes to the standby, or having sensors resend them](standby-copy-or-resend.md)
 - [Faults at the gateway that the first checks missed](gateway-faults.md)
