@@ -159,7 +159,7 @@ def test_overdue_quorum_stalls_and_still_completes():
     ring = Ring()
     ring.send_primary_reports(range(2))
     ring.clock.advance_time(5)
-    assert (ring.events, ring.report_pass.list_awaited_gateways()) == (["stall"], [2, 3, 4])
+    assert (ring.events, ring.report_pass.list_awaited_gateways()) == (["stall"], [0, 2, 3, 4])
     ring.send_primary_reports([2, 3, 4])
     assert ring.events == ["stall", "finish"]
 
@@ -222,3 +222,18 @@ def test_suspended_pass_neither_stalls_nor_finishes_before_it_resumes():
     assert ring.events == []
     ring.report_pass.resume()
     assert ring.events == ["finish"]
+
+
+def test_standby_is_asked_if_the_turnout_needs_the_votes_of_a_silent_primary():
+    ring = Ring(min_answer_count=30)
+    ring.send_primary_reports(range(4))
+    ring.clock.advance_time(1.6)
+    ring.send_report(4, 0, voter_count=10)
+    assert (ring.events, ring.report_pass.has_quorum()) == (["stall", "finish"], True)
+
+
+def test_overdue_quorum_adds_no_request_to_a_slow_backhaul():
+    ring = Ring(min_answer_count=30, is_slow=True, transfer_s=60)
+    ring.send_primary_reports(range(4))
+    ring.clock.advance_time(1.6)
+    assert (ring.events, len(ring.requests)) == (["stall"], 5)

@@ -14,7 +14,7 @@ if either gateway's report names it.
 - If the primary has reported, and its standby is no district's primary, the leader also asks the standby,
   which then counts toward the 60%.
 - If the primary is silent for `hedge_delay_s` after the round has its quorum, or as long again as that took,
-  the leader also asks the standby.
+  the leader also asks the standby. It does the same when the quorum is overdue, unless the backhaul is slow.
 - If the primary and its standby stay silent for `report_timeout_s` more, or 4 times as long as the quorum
   took, the leader omits the district.
 
@@ -121,6 +121,7 @@ class ReportPass(Generic[ContentT]):
         self._timers: list[Timer] = []
         self._stall_s, self._has_votes = 0.0, False
         self._has_quorum_timers = self._is_hedged = self._is_timed_out = self._is_finished = False
+        self._is_overdue = False  # whether the quorum is overdue on a backhaul that is not slow
 
     @property
     def signer_count(self) -> int:
@@ -151,7 +152,7 @@ class ReportPass(Generic[ContentT]):
         self._extended.clear()
         self._extended_districts.clear()
         self.is_suspended, self._has_quorum_timers = True, False
-        self._is_hedged = self._is_timed_out = False
+        self._is_hedged = self._is_timed_out = self._is_overdue = False
 
     def resume(self) -> None:
         self.is_suspended, self._started_s = False, self._clock.get_time_s()
@@ -274,6 +275,8 @@ class ReportPass(Generic[ContentT]):
                 self._extended_districts.add(district)
 
     def _is_on_time(self, district: int, gateway: int) -> bool:
+        if self._is_overdue:
+            return False
         return self._directory.is_responsive(gateway) and (
             not self._is_hedged
             or ((district, gateway) in self._extended and self._transfers.is_backhaul_slow())
@@ -335,8 +338,12 @@ class ReportPass(Generic[ContentT]):
         remaining_s = self._stall_s - self._get_elapsed_s()
         if remaining_s > 1e-3:
             self._timers.append(self._clock.call_later(remaining_s, self._check_stall))
-        else:
-            self._on_stall()
+            return
+        # The quorum may need the votes of a primary that is silent, but keeps its session until the timeout.
+        self._is_overdue = not self._transfers.is_backhaul_slow()
+        for district in sorted(self._open_districts):
+            self._advance_district(district)
+        self._on_stall()
 
     def _hedge_requests(self) -> None:
         self._is_hedged = True
