@@ -24,6 +24,7 @@ class _Exchange:
     queued: list[int] = field(default_factory=list)
     requested: dict[int, tuple[int, int]] = field(default_factory=dict)  # the `epoch`, by bucket
     epoch: tuple[int, int] = (0, 0)  # the table's deletion count and key count, for which `merged` holds
+    required: set[int] | None = None  # the buckets that `is_complete` still awaits
 
 
 class AntiEntropy:
@@ -35,13 +36,17 @@ class AntiEntropy:
 
     @property
     def is_complete(self) -> bool:
-        """Whether this node has merged all that its connected peers have announced."""
-        return all(
-            exchange.peer_digests is not None
-            and not exchange.requested
-            and exchange.epoch == self._get_epoch(self._tables[name])
-            for (_, name), exchange in self._exchanges.items()
-        )
+        """Whether this node has merged all that its connected peers had announced when this was first read.
+
+        Later changes do not count, since under a steady load some bucket always differs.
+        """
+        for (_, name), exchange in self._exchanges.items():
+            pending = {*exchange.queued, *exchange.requested}
+            if exchange.peer_digests is None or exchange.epoch != self._get_epoch(self._tables[name]):
+                exchange.required = None
+            else:
+                exchange.required = pending if exchange.required is None else exchange.required & pending
+        return all(exchange.required == set() for exchange in self._exchanges.values())
 
     def handle_connect(self, peer: str) -> None:
         self._exchanges |= {(peer, name): _Exchange() for name in self._tables}
@@ -83,6 +88,8 @@ class AntiEntropy:
                     self._queue_buckets(peer, table, exchange)
                 elif exchange.peer_digests is not None and message.bucket < len(exchange.merged):
                     exchange.merged[message.bucket] = exchange.peer_digests[message.bucket] = message.digest
+                    if exchange.required is not None:
+                        exchange.required.discard(message.bucket)
                 self._request_buckets(peer, table, exchange)
 
     def _get_epoch(self, table: ReplicatedTable) -> tuple[int, int]:
@@ -92,7 +99,7 @@ class AntiEntropy:
         if (digests := exchange.peer_digests) is None or not table.is_loaded:
             return
         if exchange.epoch != (epoch := self._get_epoch(table)):
-            exchange.epoch, exchange.merged = epoch, exchange.merged[:0]
+            exchange.epoch, exchange.merged, exchange.required = epoch, exchange.merged[:0], None
         own, exchange.merged = (
             np.pad(values[: len(digests)], (0, max(0, len(digests) - len(values))))
             for values in (table.compute_bucket_digests(), exchange.merged)
