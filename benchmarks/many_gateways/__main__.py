@@ -6,6 +6,10 @@ All nodes run the production code with the default timeouts. The gateways share 
 their stores in memory-backed files, since they would not share a disk. Only invited sensors wake. DIRECTORY
 keeps the provisioned cluster for further runs, and the last run's logs. Each step prints its wall time, and
 CPU times, which depend less on what else the machine runs.
+
+On separate machines, give each the same DIRECTORY and `--hosts CLOUD_HOST GATEWAY_HOST...`, on a private
+network. Create DIRECTORY with `--provision-only`. Then start each machine with its own `--host`, that of the
+cloud first. The latency then includes half a round trip, and the gateways' CPU time is not measured.
 """
 
 import argparse
@@ -28,6 +32,7 @@ from maskvote.provisioning.incarnations import bootstrap_cluster
 
 STALL_DURATION_S, IDLE_DURATION_S = 15.0, 15.0  # The first exceeds link_timeout_s.
 SETTLING_S = 3.0
+STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 DEFAULT_STEPS = "round,round,round,round,kill_leader,pause,idle,revoke,reconnect,stall,restart_clouds"
 
 
@@ -186,11 +191,14 @@ def parse_cores(text: str) -> set[int]:
     return {core for part in bounds for core in range(part[0], part[-1] + 1)}
 
 
-def run_steps(cluster: Cluster, steps: list[str]) -> None:
+def run_steps(cluster: Cluster, steps: list[str], cloud_host: str | None) -> None:
     with measure_step(cluster, "first start"):
         for name in CLOUD_NAMES:
             cluster.start_cloud(name)
-        cluster.start_gateways()
+        if cloud_host is None:
+            cluster.start_gateways(range(cluster.gateway_count))
+        else:
+            cluster.start_version_receiver(cloud_host)
         bootstrap_cluster(cluster.directory)
         cluster.wait_for_gateways()
     for step in steps:
@@ -208,19 +216,36 @@ def run_benchmark() -> None:
     parser.add_argument("--steps", default=DEFAULT_STEPS, help=f"Any of {', '.join(STEPS)}.")
     parser.add_argument("--cloud-cores", type=parse_cores, default=set(cores[:6]), help="Such as 0-5.")
     parser.add_argument("--gateway-cores", type=parse_cores, default=set(cores[6:] or cores))
+    parser.add_argument(
+        "--hosts", nargs="+", default=[], help="That of the cloud, and those of the gateways."
+    )
+    parser.add_argument("--host", help="This machine, if there are --hosts.")
+    parser.add_argument("--provision-only", action="store_true")
     options = parser.parse_args()
+    if options.hosts and not options.provision_only and options.host not in options.hosts:
+        parser.error(f"--host is {options.host!r}, expected one of --hosts {options.hosts}")
     sensor_count, root = options.gateways * options.sensors_per_gateway, options.directory.resolve()
-    template = root / f"{options.gateways}-{sensor_count}-{options.round_period_s:g}"
+    template = root / "-".join(
+        [f"{options.gateways}-{sensor_count}-{options.round_period_s:g}", *options.hosts]
+    )
     if not (template / "cluster").exists():
         shutil.rmtree(template, ignore_errors=True)
         template.mkdir(parents=True)
-        provision_cluster(template, options.gateways, sensor_count, options.round_period_s)
+        provision_cluster(template, options.gateways, sensor_count, options.round_period_s, options.hosts)
+    if options.provision_only:
+        return
     shutil.rmtree(root / "last-run", ignore_errors=True)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as state_directory:
         directories = template / "cluster", root / "last-run", Path(state_directory)
         cluster = Cluster(*directories, options.cloud_cores, options.gateway_cores)
         try:
-            run_steps(cluster, [step for step in options.steps.split(",") if step])
+            if options.host in (gateway_hosts := options.hosts[1:]):
+                gateways = range(gateway_hosts.index(options.host), options.gateways, len(gateway_hosts))
+                cluster.start_gateways(gateways, options.hosts[0])
+                signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+                signal.sigwait(STOP_SIGNALS)
+            else:
+                run_steps(cluster, [step for step in options.steps.split(",") if step], options.host)
         finally:
             for name in list(cluster.processes):
                 cluster.kill_process(name)

@@ -15,6 +15,7 @@ import numpy as np
 
 from benchmarks.many_gateways.cloud_meter import CloudMeter, Sample, read_sample
 from benchmarks.many_gateways.gateway_group import create_held_versions, run_gateway_group
+from benchmarks.many_gateways.remote_versions import connect_version_sender, receive_versions
 from maskvote.cloud.main import run_cloud
 from maskvote.protocol.config import CloudConfig, load_config
 from maskvote.provisioning.local_cluster import start_process
@@ -25,6 +26,7 @@ from maskvote.simulation.scenario import draw_district_sizes
 CLOUD_NAMES = [f"cloud-{index}" for index in range(3)]
 SIZE_SPREAD, MAX_DISTRICT_SIZE, HOSTS_PER_SUBNET = 1.8, 7000, 250
 TIMEOUT_S = 150.0
+FIRST_REMOTE_PORT = 8000
 
 ResultT = TypeVar("ResultT")
 
@@ -34,18 +36,34 @@ def run_command(*arguments: object) -> None:
     subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
 
 
-def provision_cluster(directory: Path, gateway_count: int, sensor_count: int, period_s: float) -> None:
-    """Write `directory`/cluster. Each node has its own loopback address."""
+def list_node_rows(gateway_count: int, hosts: list[str]) -> list[str]:
+    """`hosts` are the cloud's and the gateways'. Without any, each node has its own loopback address."""
+    rows, network = (
+        ["node,address,client_address,bind_address,client_bind_address"],
+        random.randrange(160, 250),
+    )
+    for index, name in enumerate([*CLOUD_NAMES, *(f"gateway-{index}" for index in range(gateway_count))]):
+        if not hosts:
+            host = f"127.{network}.{index // HOSTS_PER_SUBNET}.{1 + index % HOSTS_PER_SUBNET}"
+            rows.append(f"{name},{host}:21400,{host}:21443,,")
+            continue
+        is_cloud, port = name in CLOUD_NAMES, FIRST_REMOTE_PORT + 2 * index
+        host = hosts[0] if is_cloud else hosts[1 + (index - len(CLOUD_NAMES)) % (len(hosts) - 1)]
+        client_host = "0.0.0.0" if is_cloud else "127.0.0.1"  # A gateway's voters are in its process.
+        rows.append(f"{name},{host}:{port},{host}:{port + 1},0.0.0.0:{port},{client_host}:{port + 1}")
+    return rows
+
+
+def provision_cluster(
+    directory: Path, gateway_count: int, sensor_count: int, period_s: float, hosts: list[str]
+) -> None:
+    """Write `directory`/cluster."""
     sizes = draw_district_sizes(1, sensor_count, gateway_count, SIZE_SPREAD, MAX_DISTRICT_SIZE)
     districts = np.repeat(np.arange(gateway_count), sizes).tolist()
     run_command("example", directory / "example", "--sensors", 20)
     rows = "".join(f"S{sensor},d{district}\n" for sensor, district in enumerate(districts))
     (directory / "fleet.csv").write_text(f"sensor_id,district_id\n{rows}")
-    rows, network = "", random.randrange(160, 250)
-    for index, name in enumerate([*CLOUD_NAMES, *(f"gateway-{index}" for index in range(gateway_count))]):
-        host = f"127.{network}.{index // HOSTS_PER_SUBNET}.{1 + index % HOSTS_PER_SUBNET}"
-        rows += f"{name},{host}:21400,{host}:21443\n"
-    (directory / "nodes.csv").write_text(f"node,address,client_address\n{rows}")
+    (directory / "nodes.csv").write_text("\n".join(list_node_rows(gateway_count, hosts)) + "\n")
     run_command(
         *("init", directory / "fleet.csv", directory / "example/trusted/labels.csv"),
         *("--nodes", directory / "nodes.csv", "-o", directory / "cluster", "--round-period-s", period_s),
@@ -86,12 +104,24 @@ class Cluster:
         hooks = ShellHooks(on_start=partial(CloudMeter, self._get_sample_file(name)))
         self._start_process(name, partial(run_cloud, config, hooks), self._cloud_cores)
 
-    def start_gateways(self) -> None:
-        group_count = max(len(self._gateway_cores), self.gateway_count // 500)
+    def start_gateways(self, gateways: range, cloud_host: str | None = None) -> None:
+        """With a `cloud_host`, the versions go to its `start_version_receiver`."""
+
+        def record_version(gateway: int, number: int) -> None:
+            self.held_versions[gateway] = number, time.monotonic()
+
+        def run_group(members: range) -> None:
+            sink = record_version if cloud_host is None else connect_version_sender(cloud_host)
+            run_gateway_group(self.directory, self._gateway_state_directory, members, sink)
+
+        group_count = max(len(self._gateway_cores), len(gateways) // 500)
         for group in range(group_count):
-            gateways = range(group, self.gateway_count, group_count)
-            arguments = self.directory, self._gateway_state_directory, gateways, self.held_versions
-            self._start_process(f"group-{group}", partial(run_gateway_group, *arguments), self._gateway_cores)
+            job = partial(run_group, gateways[group::group_count])
+            self._start_process(f"group-{group}", job, self._gateway_cores)
+
+    def start_version_receiver(self, cloud_host: str) -> None:
+        job = partial(receive_versions, cloud_host, self.held_versions)
+        self._start_process("version-receiver", job, self._gateway_cores)
 
     def kill_process(self, name: str) -> None:
         self.processes.pop(name).kill()

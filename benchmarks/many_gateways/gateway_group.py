@@ -5,6 +5,7 @@ import gc
 import mmap
 import random
 import time
+from collections.abc import Callable
 from functools import lru_cache, partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -37,6 +38,8 @@ MISS_RATE = 0.4
 # As shares of the round period: when the first invited sensor may wake, and over how long the others do.
 FIRST_WAKE_PERIODS, WAKE_SPREAD_PERIODS = 0.2, 0.3
 HELD_VERSION_ROW = np.dtype([("number", "<i8"), ("received_s", "<f8")])
+
+VersionSink = Callable[[int, int], None]  # with the gateway's index and the number of its new version
 
 
 def create_held_versions(gateway_count: int) -> np.ndarray:
@@ -89,10 +92,10 @@ class Voters:
             agent.submit_vote(payload, lambda _: None)
 
 
-async def _start_gateway(config: GatewayConfig, voters: Voters, held_versions: np.ndarray) -> object:
+async def _start_gateway(config: GatewayConfig, voters: Voters, record_version: VersionSink) -> object:
     def observe_event(kind: str, fields: dict) -> None:
         if kind == "version_held":
-            held_versions[node.index] = fields["version_number"], time.monotonic()
+            record_version(node.index, fields["version_number"])
         if kind == "serving" or (kind == "version_held" and node.is_serving):
             voters.schedule_wakes(node, config.radio_bind_address)
 
@@ -106,14 +109,14 @@ async def _start_gateway(config: GatewayConfig, voters: Voters, held_versions: n
 
 
 def run_gateway_group(
-    cluster_directory: Path, state_directory: Path, gateways: range, held_versions: np.ndarray
+    cluster_directory: Path, state_directory: Path, gateways: range, record_version: VersionSink
 ) -> None:
     async def serve() -> None:
         voters, endpoints = Voters(cluster_directory, LoopClock(time.monotonic)), []
         for index in gateways:
             config = load_config(cluster_directory / f"nodes/gateway-{index}/node.toml", GatewayConfig)
             config = msgspec.structs.replace(config, state_directory=state_directory / str(index))
-            endpoints.append(await _start_gateway(config, voters, held_versions))
+            endpoints.append(await _start_gateway(config, voters, record_version))
         gc.disable()  # A collection would stall all gateways of this process at once.
         await asyncio.Event().wait()
 
