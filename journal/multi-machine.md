@@ -18,6 +18,15 @@ processes that share 32 cores.
 
 Only the chosen options were built.
 
+## Release 0.4: questions
+
+A killed process keeps the page cache, and one machine has neither a backhaul nor spare cores. These questions were written before the run:
+
+1. Do acknowledged reports, deltas (enrollments, revocations, labels) and incarnations survive a real power loss under load?
+2. Does a restore after the loss of all cloud disks keep the release and the alarms that followed the backup? The last run of 0.2.0 lacked a release and three alarms.
+3. What is the commit latency of 200,000 sensors and 400 gateways over a backhaul with a round trip of 100 ms?
+4. With 4,000 gateways on cores of their own and that round trip, is the commit's p99 at most 2 s, and 5 s with the leader killed, and do all reconnect in 30 s?
+
 ## Latency
 
 The first full-size run, at 3172514, gave these phases in rounds without a failure:

@@ -31,7 +31,12 @@ These options select the load and the faults:
 - Attackers; commands: `sensors --attacker-percent 10`; `operator --command-gap-s 30`.
 - Overrides and restores: `operator --recovery-gap-s 6`; then stop the odd gateways, or restart the cloud with
   `nodes --wipe-disks`.
-- Alarms; the last release and labels: `sensors --alarm-gap-s 1 --rollout-s SECONDS`, at least 55 periods.
+- Alarms; the last release and labels: `sensors --alarm-gap-s 1 --rollout-s SECONDS`, at least the longest
+  sleep and 7 periods.
+- Enrollments: `operator --enrollment-gap-s 15`.
+- Review rounds: `provision --unlabelled-percent 70 --rounds 50`, of which they are the last 20.
+- Shorter waits for sleeping sensors, and a shorter rollout: `provision --poll-interval-s 20`.
+- A duty cycle: `provision --radio-bits-per-second 4e6`; `sensors --hello-rate 1000` floods a gateway.
 - Compaction: `nodes --retained-entries 64`.
 - Replaced keys, `retrain`, a restore on the running cluster, and a faster plan: `operator --maintenance-gap-s
   30`, if all programs share the deployment directory.
@@ -51,8 +56,10 @@ On one machine, give `provision` one host and a small fleet, and run one each of
 - Silent partitions, also one-way: `nodes --partition-gap-s 10`.
 - Added gateways, reassigned districts and moved sensors: `operator --topology-gap-s 12` and `sensors --state
   DIR`, but no restore after disk loss. Put `DIR` in memory: one process syncs for all its sensors.
+- Broadcasts among altered frames: a duty cycle, and `provision --broadcast-address 127.255.255.255:6999`.
 - The loss of all cloud disks: `provision --gateway-hosts 127.0.0.2`, and one `nodes` for each host, so that
   the cloud restarts alone.
 
-Killed processes keep the page cache, so such a run cannot show a missing `fsync`.
+Killed processes keep the page cache, so such a run cannot show a missing `fsync`. The checks of progress and
+delivery have limits in seconds, which nodes that wait for a CPU can miss.
 """

@@ -48,6 +48,11 @@ def create_parser():
     add("--cohort-size", type=int, help="default: as `maskvote init` chooses it")
     add("--width", type=int, help="of the network")
     add("--seed", type=int, default=1)
+    add("--poll-interval-s", type=float, help="default: 44 periods, for which a round may then wait")
+    add("--unlabelled-percent", type=int, default=0, help="above 40, the schedule ends with review rounds")
+    add("--radio-bits-per-second", type=float, help="gives the gateways a channel plan and a duty cycle")
+    add("--gateway-duty-cycle", type=float, default=0.1, help="with --radio-bits-per-second")
+    add("--broadcast-address", default="", help="with --radio-bits-per-second; such as 127.255.255.255:6999")
 
     add = add_command(
         "nodes", lambda options: Supervisor(options).run_nodes(), "Run this host's nodes.", *PATH_HELP
@@ -61,7 +66,7 @@ def create_parser():
     add("--faults-until", type=float, default=math.inf, help="Unix time")
     add("--wipe-disks", action="store_true", help="start with empty state directories")
     add("--retained-entries", type=int, default=RETAINED_ENTRY_COUNT, help="fewer cause compaction")
-    add("--lying-gateway", action="append", default=[], metavar="NAME", help="it forges tallies and models")
+    add("--lying-gateway", action="append", default=[], metavar="NAME", help="it forges and drops data")
     add(
         "--peak-fault",
         type=parse_peak_fault,
@@ -89,6 +94,7 @@ def create_parser():
     add("--attacker-percent", type=int, default=0)
     add("--attack", choices=KINDS, default="adaptive")
     add("--alarm-gap-s", type=float, help="mean time between the starts and ends of each worker's alarms")
+    add("--hello-rate", type=float, help="hellos per second with which each worker floods one gateway")
     add("--rollout-s", type=float, default=0, help="after SIGTERM, run this long to get the last release")
 
     add = add_command(
@@ -107,6 +113,7 @@ def create_parser():
         type=float,
         help="on one machine: time between added gateways, reassigned districts and moved sensors",
     )
+    add("--enrollment-gap-s", type=float, help="time between enrollments of sensors, which never wake")
     add("--recovery-gap-s", type=float, help="time between attempts at an override and a restore")
 
     add = add_command("send-records", send_records, "Send this machine's records.", "records")

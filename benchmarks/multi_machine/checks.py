@@ -9,23 +9,24 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
-from benchmarks.multi_machine import command_checks, delivery_checks, vote_checks
+from benchmarks.multi_machine import (
+    command_checks,
+    delivery_checks,
+    progress_checks,
+    radio_checks,
+    report_checks,
+    review_checks,
+    vote_checks,
+)
 from benchmarks.multi_machine.deployment import generate_training_fleet, load_deployment
 from benchmarks.multi_machine.run_record import (
     LEDGER_KINDS,
     compute_specified_hash,
-    estimate_clock_offset_s,
     load_run_record,
 )
 from maskvote.model.model_file import Model, predict_clips
 
-MAX_STALL_PERIODS = 4
-MAX_INVITED_SLEEP_PERIODS = 2
-MAX_SAMPLE_GAP_S = 2.0
-BYTES_PER_SECOND, HEADER_BYTES = 2500, 48
-MIN_SILENCE_S = 7200
 MAX_PRINTED_VIOLATIONS = 8
-EXPECTED_EXIT_STATUSES = (-9, 0, 4)  # killed, stopped, and a storage error
 
 
 def check_final_logs_agree(record):
@@ -112,172 +113,10 @@ def check_versions_increase(record):
     return violations
 
 
-def compute_worst_hours_s(record):
-    """Return each sensor's highest airtime in any 3,600 s window."""
-    rows, worst_s = record.tables["datagrams"], np.zeros(len(record.sensor_districts))
-    if len(rows):
-        times_s = rows["time_s"] - rows["time_s"].min()
-        positions = rows["sensor"] * (times_s.max() + 7200) + times_s  # No window spans two sensors.
-        order = np.argsort(positions)
-        positions, totals = positions[order], np.cumsum(rows["size_bytes"][order] + np.int64(HEADER_BYTES))
-        before = np.concatenate([[0], totals])[np.searchsorted(positions, positions - 3600)]
-        np.maximum.at(worst_s, rows["sensor"][order], (totals - before) / BYTES_PER_SECOND)
-    return worst_s
-
-
-def check_radio_budget(record):
-    worst_s, violations = compute_worst_hours_s(record), []
-    rows = record.tables["datagrams"]
-    largest_bytes = np.zeros(len(worst_s), rows["size_bytes"].dtype)
-    np.maximum.at(largest_bytes, rows["sensor"], rows["size_bytes"])
-    for name, worker in record.list_events("sensors", "worker_started"):
-        if (airtime_s := worst_s[worker["first"] : worker["stop"]].max()) > worker["budget_s"]:
-            violations.append(f"a sensor of {name} used {airtime_s:.1f} s of {worker['budget_s']} in an hour")
-        size_bytes = largest_bytes[worker["first"] : worker["stop"]].max()
-        if size_bytes > worker["max_datagram_bytes"]:
-            violations.append(f"a datagram of {name} has {size_bytes} bytes")
-    return violations
-
-
-def check_sensor_disk_faults(record):
-    """A sensor whose disk lost a charge is silent for MIN_SILENCE_S. An intact disk is never suspected."""
-    rows, violations = record.tables["datagrams"], []
-    for name, events in record.events.items():
-        copied_s, is_intact = -np.inf, True
-        for event in events if name.startswith("sensors") else ():
-            if event["kind"] == "worker_started":
-                worker = event
-            elif event["kind"] == "state_copied":
-                copied_s = event["time_s"]
-            elif event["kind"] in LEDGER_KINDS and is_intact:
-                violations.append(f"a sensor of {name} logged {event['kind']} with an intact disk")
-            elif event["kind"] == "fault":
-                is_intact, fault_s = False, event["time_s"]
-                own_rows = rows[(rows["sensor"] >= worker["first"]) & (rows["sensor"] < worker["stop"])]
-                sensors, times_s = own_rows["sensor"], own_rows["time_s"]
-                lost_since_s = copied_s if event["action"] == "restore_old_disk" else -np.inf
-                charged = sensors[(lost_since_s < times_s) & (times_s < fault_s)]
-                active = sensors[(fault_s < times_s) & (times_s < fault_s + MIN_SILENCE_S)]
-                for sensor in np.intersect1d(charged, active):
-                    violations.append(f"sensor {sensor} transmitted although its ledger had lost charges")
-    return violations
-
-
 def check_nonces_are_unique(record):
     rows = record.tables["nonces"]
     rows = rows[np.lexsort([rows[field] for field in ("sequence", "context", "gateway", "sensor")])]
     return [f"sensor {row['sensor']} repeated a nonce" for row in rows[1:][rows[1:] == rows[:-1]]]
-
-
-def list_planned_waits_s(record):
-    """Return the (start, end) of each round that waits for sleeping sensors, as docs/operations.md allows.
-
-    They sleep by the previous plan: at most its longest sleep, or two periods while it invites every sensor.
-    If a command ends such a round, the next one waits again.
-    """
-    waits_s, wait_s, is_idle = [], 0.0, False
-    period_s, cohort_size, sensor_count = record.period_s, record.cohort_size, len(record.sensor_districts)
-    for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
-        if entry.version is None:
-            continue
-        next_period_s = state.settings.get("round_period_s", record.period_s)
-        is_faster = next_period_s < period_s or min(state.cohort_size, sensor_count) > cohort_size
-        starts_schedule = is_idle or (entry.command is not None and entry.command.action == "retrain")
-        wait_s *= entry.round is None
-        if starts_schedule or (is_faster and cohort_size < sensor_count):
-            wait_s = max(wait_s, delivery_checks.MAX_SLEEP_PERIODS * period_s)
-        elif is_faster:
-            wait_s = max(wait_s, MAX_INVITED_SLEEP_PERIODS * period_s)
-        if wait_s:
-            deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
-            waits_s.append((time_s, min(deadline_s, time_s + wait_s + next_period_s)))
-        period_s, cohort_size, is_idle = next_period_s, state.cohort_size, not entry.version.is_training
-    return waits_s
-
-
-def list_change_waits_s(record):
-    """Return the (start, end) of each wait after a change in mid-schedule, as cohorts.md allows.
-
-    Only a version that adopts another fleet or plan may start one. A command does not restart it.
-    """
-    waits_s, end_s, previous = [], -np.inf, record.states[0]
-    for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
-        if entry.version is None:
-            continue
-        period_s, next_period_s = (
-            item.settings.get("round_period_s", record.period_s) for item in (previous, state)
-        )
-        names = ("revoked", "labels", "sensor_districts", "cohort_size")
-        is_changed = not all(np.array_equal(getattr(previous, name), getattr(state, name)) for name in names)
-        if entry.round is not None or time_s >= end_s:
-            may_wait = is_changed and previous.cohort_size < len(record.sensor_districts)
-            end_s = time_s + may_wait * (delivery_checks.MAX_SLEEP_PERIODS * period_s + next_period_s)
-        deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
-        end_s = end_s if deadline_s > time_s + 2 * next_period_s else time_s
-        waits_s.append((time_s, min(end_s, deadline_s)))
-        previous = state
-    return waits_s
-
-
-def list_stalls(record):
-    """Return (duration, start, node, last reason) of each time without a new version despite a quorum.
-
-    A quorum is a cloud node with sessions to another one and to 60% of the gateways, while nothing is paused.
-    The first round is left out, and so is the time before the first sensor transmits.
-    """
-    first_held_s = {}
-    for _, event in record.list_events("gateway", "version_held"):
-        first_held_s.setdefault(event["version_number"], event["time_s"])
-    commit_times_s = sorted(time_s for number, time_s in first_held_s.items() if number > 0)
-    pause_edges_s = [  # from the sending of each pause to the answer to the following resume
-        event["time_s"]
-        for event in record.events.get("operator", ())
-        if event["kind"] == "command_sent" and event["command"]["action"] in ("pause", "resume")
-    ]
-    entry_times_s, versions = record.list_commit_times_s(), record.get_version_entries()
-    datagram_times_s = record.tables["datagrams"]["time_s"]
-    first_datagram_s = datagram_times_s.min() if len(datagram_times_s) else -np.inf
-    stalls, waits_s = {}, [(-np.inf, first_datagram_s), *list_planned_waits_s(record)]
-    waits_s += list_change_waits_s(record)
-    for name in sorted(name for name in record.events if name.startswith("cloud")):
-        start_s, previous = None, (-np.inf, 0)
-        for _, sample in record.list_events(name, "connectivity"):
-            time_s = sample["time_s"]
-            commit_count = np.searchsorted(commit_times_s, time_s)
-            state = record.states[np.searchsorted(entry_times_s, time_s) - 1]
-            has_quorum = sample["clouds"] and 10 * sample["gateway_count"] >= 6 * len(state.gateways)
-            is_finished = not versions[state.version_number].version.is_training
-            is_idle = np.searchsorted(pause_edges_s, time_s) % 2 or commit_count == 0 or is_finished
-            if not has_quorum or is_idle or any(start <= time_s < end for start, end in waits_s):
-                start_s = None
-            elif start_s is None or time_s - previous[0] > MAX_SAMPLE_GAP_S or commit_count != previous[1]:
-                start_s = time_s
-            else:
-                stalls[name, start_s] = (
-                    time_s - start_s,
-                    start_s,
-                    name,
-                    sample["wait_reason"] or sample["phase"],
-                )
-            previous = time_s, commit_count
-    return sorted(stalls.values(), reverse=True)
-
-
-def check_progress(record):
-    violations = [
-        f"{name} had a quorum for {duration_s:.0f} s from {start_s:.1f}, without a commit: {reason}"
-        for duration_s, start_s, name, reason in list_stalls(record)
-        if duration_s > MAX_STALL_PERIODS * record.period_s
-    ]
-    return violations if any(entry.round for entry in record.entries) else ["no round was committed"]
-
-
-def check_no_node_crashed(record):
-    return [
-        f"{event['node']} exited with status {event['status']} at {event['time_s']:.1f}"
-        for _, event in record.list_events("supervisor", "node_exited")
-        if event["status"] not in EXPECTED_EXIT_STATUSES
-    ]
 
 
 CHECKS = {
@@ -290,6 +129,7 @@ CHECKS = {
         check_seen_versions_are_in_log,
         check_versions_increase,
         delivery_checks.check_releases_are_committed,
+        review_checks.check_teachers_are_committed,
     ],
     "P3": [
         vote_checks.check_counted_votes_were_sent,
@@ -301,22 +141,38 @@ CHECKS = {
         vote_checks.check_operator_vote_reads,
     ],
     "P4": [vote_checks.check_report_quorum, vote_checks.check_cohort_sizes],
-    "P5": [vote_checks.check_attackers_are_a_minority, vote_checks.check_honest_gateways_pass_audits],
-    "P6": [check_radio_budget, check_sensor_disk_faults],
-    "P7": [check_progress, check_no_node_crashed],
-    "P8": [command_checks.check_commands_commit_once, command_checks.check_commands_take_effect],
+    "P5": [
+        vote_checks.check_attackers_are_a_minority,
+        vote_checks.check_honest_gateways_pass_audits,
+        review_checks.check_votes_use_round_teachers,
+    ],
+    "P6": [radio_checks.check_radio_budget, radio_checks.check_sensor_disk_faults],
+    "P7": [progress_checks.check_progress, progress_checks.check_no_node_crashed],
+    "P8": [
+        command_checks.check_commands_commit_once,
+        command_checks.check_commands_take_effect,
+        delivery_checks.check_gateways_hold_rosters,
+    ],
     "P9": [command_checks.check_downloads_are_intact, command_checks.check_damaged_rows_are_repaired],
     "P10": [
         delivery_checks.check_releases_follow_commands,
         delivery_checks.check_wakes_deliver_releases,
+        delivery_checks.check_broadcasts_deliver_releases,
         delivery_checks.check_sensors_hold_last_release,
     ],
     "P11": [command_checks.check_reads_are_current],
-    "field": [
-        delivery_checks.check_labels_reach_sensors,
-        delivery_checks.check_wakes_deliver_labels,
+    "P12": [
         delivery_checks.check_alarms_reach_cloud,
         delivery_checks.check_alarms_arrive_in_two_wakes,
+        report_checks.check_leaks_are_listed,
+        report_checks.check_lone_nodes_answer_alarm_reads,
+    ],
+    "P13": [radio_checks.check_duty_cycles],
+    "labels": [delivery_checks.check_labels_reach_sensors, delivery_checks.check_wakes_deliver_labels],
+    "reports": [
+        report_checks.check_batches_survive_restarts,
+        report_checks.check_saved_batches_were_in_cloud,
+        report_checks.check_cloud_has_acknowledged_batches,
     ],
     "nonces": [check_nonces_are_unique],
 }
@@ -332,7 +188,10 @@ def sum_counter(record, field):
 
 
 def summarize_run(record):
-    rounds, worst_s = [entry.round for entry in record.entries if entry.round], compute_worst_hours_s(record)
+    rounds, worst_s = (
+        [entry.round for entry in record.entries if entry.round],
+        radio_checks.compute_worst_hours_s(record),
+    )
     budgets = defaultdict(float)
     for _, worker in record.list_events("sensors", "worker_started"):
         airtime_s = float(worst_s[worker["first"] : worker["stop"]].max())
@@ -345,6 +204,8 @@ def summarize_run(record):
     return {
         "versions": max(record.get_version_entries()),
         "rounds": len(rounds),
+        "review_rounds": sum(item.teacher_number is not None for item in rounds),
+        "teachers_accepted": len(record.tables["teachers"]),
         "delayed_rounds": sum(item.was_delayed for item in rounds),
         "last_trusted_accuracy": rounds[-1].diagnostics.trusted_accuracy if rounds else None,
         "votes_acknowledged": len(np.unique(vote_checks.get_row_keys(record.tables["acknowledgments"]))),
@@ -362,10 +223,19 @@ def summarize_run(record):
         "command_timeouts": len(record.list_events("operator", "command_timed_out")),
         "commands_refused": len(record.list_events("operator", "command_refused")),
         "commands_abandoned": len(record.list_events("operator", "command_abandoned")),
-        "entries_discarded": len(record.discarded_indexes),
+        "entries_discarded": len(record.committed_records.keys() & record.discarded_indexes),
+        "releases_discarded": sum(
+            record.entries[index].release is not None for index in record.discarded_indexes
+        ),
         "reads": Counter(event["view"] for _, event in record.list_events("operator", "node_read")),
         "reads_failed": len(record.list_events("operator", "node_read_failed")),
         "releases": len(record.get_release_entries()),
+        "releases_accepted": len(record.tables["releases"]),
+        "releases_from_broadcasts": len(record.list_events("sensors", "broadcast_received")),
+        "max_duty_cycle": max(radio_checks.measure_duty_cycles(record).values(), default=None),
+        "reports_acknowledged": len(record.list_events("sensors", "report_acknowledged")),
+        "due_leak_listings": len(report_checks.list_due_leaks(record)),
+        "node_starts": len(record.list_events("", "process_started")),
         "answered_wakes": len(record.tables["contacts"]),
         "label_deliveries": len(record.list_events("sensors", "labels_received")),
         "alarms_acknowledged": len(record.list_events("sensors", "alarm_acknowledged")),
@@ -382,7 +252,7 @@ def summarize_run(record):
         "exit_statuses": Counter(
             event["status"] for _, event in record.list_events("supervisor", "node_exited")
         ),
-        "longest_stalls_with_quorum": list_stalls(record)[:3],
+        "longest_stalls_with_quorum": progress_checks.list_stalls(record)[:3],
         "worst_hour_s_by_budget_s": budgets,
     }
 

@@ -71,10 +71,17 @@ def check_restore_followed_disk_loss(record):
 def is_view_of_state(read, state):
     value = read["value"]
     return {
+        "alarms": lambda: (
+            not value["is_current"]
+            or all(
+                state.alarm_statuses.get(alarm_id, "open") == status for _, alarm_id, status in value["rows"]
+            )
+        ),
         "audit": lambda: value == state.command_id,
         "backup": lambda: value["version"] == state.version_number,
         "configuration": lambda: state.settings.items() <= value.items(),
         "credential": lambda: value == (read["subject"] in state.operators),
+        "fleet": lambda: value == len(state.next_sensor_districts),
         "labels": lambda: value == state.labels.get(read["subject"], NO_LABELS),
         "model": lambda: value["version"] == state.release_number >= state.rollback_number,
         "sensors": lambda: set(value) == state.next_revoked,
@@ -113,10 +120,10 @@ def check_downloads_are_intact(record):
     for _, read in record.list_events("operator", "node_read"):
         value = read["value"]
         if read["view"] == "model" and value["hash"] != hashes.get(value["version"]):
-            violations.append(f"{read['address']} served a release {value['version']} that the log lacks")
+            violations.append(f"{read['node']} served a release {value['version']} that the log lacks")
         for index, digest in value["records"].items() if read["view"] == "backup" else ():
             if digest not in digests.get(index, ()):
-                violations.append(f"a backup from {read['address']} has a wrong entry {index}")
+                violations.append(f"a backup from {read['node']} has a wrong entry {index}")
     return violations
 
 

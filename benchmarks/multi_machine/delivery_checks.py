@@ -5,15 +5,17 @@ from itertools import pairwise
 
 import numpy as np
 
-from benchmarks.multi_machine.log_model import NO_LABELS, parse_index
-from benchmarks.multi_machine.run_record import compute_specified_release_hash
+from benchmarks.multi_machine.log_model import LABEL_DAY_COUNT, NIGHTS_PER_EVENT, NO_LABELS, parse_index
+from benchmarks.multi_machine.node_probes import compute_roster_digest
+from benchmarks.multi_machine.run_record import compute_specified_release_hash, has_overlap
+from benchmarks.multi_machine.vote_checks import CLOCK_MARGIN_S
 
-MAX_SLEEP_PERIODS = 48
 SLEEP_ROUNDING_FACTOR = 1.01
 # A gateway without a leader serves until its sessions time out (10 s) and its deadline has passed.
 LINK_TIMEOUT_S, MAX_STALE_PERIODS = 10, 2
 MAX_WITHHOLDING_PERIODS = 8  # by a lying gateway
 MAX_ALARM_WAKE_COUNT = 2
+MAX_WAKE_S = 2.0  # from its start to its fetch, with retries
 
 
 def check_releases_are_committed(record):
@@ -68,53 +70,93 @@ def get_max_period_s(record):
 
 def list_delivery_delays_s(record):
     """Return float[sensors]: for how long a sensor's gateways may serve an outdated state."""
-    liars = [parse_index(name) for name, _ in record.list_events("gateway", "lying_started")]
-    has_liar = np.isin(record.sensor_gateways, liars).any(axis=(0, 2))
+    has_liar = np.isin(record.sensor_gateways, list(record.list_liars())).any(axis=(0, 2))
     return LINK_TIMEOUT_S + (MAX_STALE_PERIODS + MAX_WITHHOLDING_PERIODS * has_liar) * get_max_period_s(
         record
     )
 
 
-def list_wake_times_s(record, sensor):
-    """Return the starts of the sensor's answered wakes."""
-    rows = record.tables["contacts"]
-    return rows["time_s"][rows["sensor"] == sensor]
+def select_served_wakes(record):
+    """Return the rows of the answered wakes, but not of revoked sensors, which get only their outcomes."""
+    rows, delays_s = record.tables["contacts"], list_delivery_delays_s(record)
+    is_served = np.ones(len(rows), bool)
+    for sensor, spans_s in record.list_revocations_s().items():
+        for index in np.flatnonzero(rows["sensor"] == sensor):
+            time_s = rows["time_s"][index]
+            is_served[index] = not has_overlap(spans_s, time_s - delays_s[sensor], time_s + MAX_WAKE_S)
+    return rows[is_served]
 
 
-def check_wakes_deliver_releases(record):
-    """An answered wake ends with every release that is older than a gateway can be stale."""
+def list_outdated_wakes(record):
+    """Return (sensor, start, held release, expected release) of each served wake that ends without a release
+    that is older than a gateway can be stale.
+    """
     held = [event for _, event in record.list_events("gateway", "release_held")]
     numbers = np.maximum.accumulate([0, *(event["release_number"] for event in held)])
-    rows = record.tables["contacts"]
+    rows = select_served_wakes(record)
     limits_s = rows["time_s"] - list_delivery_delays_s(record)[rows["sensor"]]
     expected = numbers[np.searchsorted([event["time_s"] for event in held], limits_s)]
     is_old = rows["version"] < expected
+    return [(*row, number) for row, number in zip(rows[is_old].tolist(), expected[is_old], strict=True)]
+
+
+def list_announced_wakes(record):
+    events = record.list_events("sensors", "windows_announced")
+    return {(event["sensor_index"], event["wake_s"]) for _, event in events}
+
+
+def check_wakes_deliver_releases(record):
+    """A wake delivers each due release, or announces broadcast windows."""
+    announced = list_announced_wakes(record)
     return [
-        f"sensor {sensor} held release {number} after its wake at {time_s:.1f}, expected {expected_number}"
-        for (sensor, time_s, number), expected_number in zip(
-            rows[is_old].tolist(), expected[is_old], strict=True
+        f"sensor {sensor} held release {number} after its wake at {time_s:.1f}, expected {expected}"
+        for sensor, time_s, number, expected in list_outdated_wakes(record)
+        if (sensor, time_s) not in announced
+    ]
+
+
+def check_broadcasts_deliver_releases(record):
+    """If a wake leaves a due release to broadcast windows, they or the next served wake deliver it."""
+    rows, announced, violations = select_served_wakes(record), list_announced_wakes(record), []
+    for sensor, time_s, _, expected in list_outdated_wakes(record):
+        later = rows[(rows["sensor"] == sensor) & (rows["time_s"] > time_s)]
+        if (sensor, time_s) in announced and len(later) and later["version"][0] < expected:
+            violations.append(f"the windows of {time_s:.1f} left sensor {sensor} without release {expected}")
+    return violations
+
+
+def check_gateways_hold_rosters(record):
+    """With each version, a gateway serves exactly the active sensors of its districts."""
+    states = defaultdict(dict)  # A district's gateways can change within a version.
+    for state in record.states:
+        states[state.version_number][id(state.district_gateways)] = state
+
+    def compute_digest(state, gateway):
+        is_served = (state.district_gateways == gateway).any(axis=1)[state.sensor_districts]
+        is_served[list(state.revoked)] = False
+        return compute_roster_digest(np.flatnonzero(is_served))
+
+    return [
+        f"{name} served other sensors than version {event['version_number']} has"
+        for name, event in record.list_events("gateway", "roster_held")
+        if event["digest"]
+        not in (
+            compute_digest(state, parse_index(name)) for state in states[event["version_number"]].values()
         )
     ]
 
 
 def check_sensors_hold_last_release(record):
     """No sleep exceeds the longest one, and a sensor that drains for that long has the last release."""
-    max_sleep_s, violations = MAX_SLEEP_PERIODS * SLEEP_ROUNDING_FACTOR * get_max_period_s(record), []
+    max_sleep_s, violations = SLEEP_ROUNDING_FACTOR * record.get_longest_sleep_s(get_max_period_s(record)), []
     expected = max(record.get_release_entries(), default=0)
     for name, event in record.list_events("sensors", "rollout_finished"):
         if event["max_sleep_s"] > max_sleep_s:
             violations.append(f"a sensor of {name} was told to sleep for {event['max_sleep_s']:.0f} s")
         for sensor, number in enumerate(event["releases"], event["first"]):
-            if number != expected:
+            if number != expected and sensor not in record.states[-1].revoked:
                 violations.append(f"sensor {sensor} ended with release {number}, expected {expected}")
     return violations
-
-
-def group_sensor_events(record, kind):
-    events = defaultdict(list)
-    for _, event in record.list_events("sensors", kind):
-        events[event["sensor_index"]].append(event)
-    return events
 
 
 def list_replacements(record):
@@ -134,8 +176,8 @@ def check_labels_reach_sensors(record):
     a new bundle, and in place of a delivery that a restore has discarded.
     """
     violations, replacements, discarded = [], list_replacements(record), record.discarded_indexes
-    installations = group_sensor_events(record, "bundle_installed")
-    for sensor, events in group_sensor_events(record, "labels_received").items():
+    installations = record.group_sensor_events("bundle_installed")
+    for sensor, events in record.group_sensor_events("labels_received").items():
         resets = [pair for pair in replacements if pair[1] in record.sensor_gateways[:, sensor]]
         resets += [(event["time_s"], None) for event in installations[sensor]]
         resets = [pair for pair in resets if pair[0] > events[0]["time_s"]]
@@ -159,18 +201,37 @@ def check_labels_reach_sensors(record):
     return violations
 
 
+def list_leaderless_replies_s(record):
+    """Return, by sensor, the times of the replies with only a release, from gateways that had no leader.
+
+    Such a gateway has got no version for half a period, unless it has just restarted.
+    """
+    times_s = defaultdict(list)
+    for name, events in record.events.items():
+        held_s = -np.inf
+        for event in events if name.startswith("gateway") else ():
+            if event["kind"] in ("version_held", "process_started"):
+                held_s = event["time_s"] if event["kind"] == "version_held" else -np.inf
+            elif event["kind"] == "leaderless_reply" and event["time_s"] - held_s > record.period_s / 2:
+                times_s[event["sensor_index"]].append(event["time_s"] + CLOCK_MARGIN_S)
+    return times_s
+
+
 def check_wakes_deliver_labels(record):
     """An answered wake ends with every import that is older than a gateway can be stale.
 
     The first answered wake only reports the batches, and its gateway may need as long to forward them.
+    A gateway without a leader delivers only the release, but none that gets new versions may do that.
     """
-    deliveries, delays_s = group_sensor_events(record, "labels_received"), list_delivery_delays_s(record)
+    deliveries, delays_s = record.group_sensor_events("labels_received"), list_delivery_delays_s(record)
     commit_times_s, violations = record.list_commit_times_s(), []
+    wakes, leaderless_s = select_served_wakes(record), list_leaderless_replies_s(record)
     for sensor in sorted({sensor for state in record.states for sensor in state.labels}):
         last_indexes = {state.labels.get(sensor, NO_LABELS): i for i, state in enumerate(record.states)}
-        wakes_s = list_wake_times_s(record, sensor)
+        wakes_s = wakes["time_s"][wakes["sensor"] == sensor]
         for wake_s, next_wake_s in pairwise([*wakes_s, np.inf]):
-            if wake_s < wakes_s[0] + delays_s[sensor]:
+            is_leaderless = any(wake_s <= time_s < next_wake_s for time_s in leaderless_s[sensor])
+            if is_leaderless or wake_s < wakes_s[0] + delays_s[sensor]:
                 continue
             held = [event["labels"] for event in deliveries[sensor] if event["time_s"] < next_wake_s]
             min_index = np.searchsorted(commit_times_s, wake_s - delays_s[sensor]) - 1
@@ -179,14 +240,39 @@ def check_wakes_deliver_labels(record):
     return violations
 
 
+def list_overtaken_events(record):
+    """Return the (sensor, sequence) of the alarm events that a late batch may have kept from the history.
+
+    A cloud node has had the batches of a later event without one of an earlier event. That can merge two
+    events, so two of the sensor's last sequence numbers are then unused.
+    """
+    late_events, overtaken = defaultdict(set), set()
+    for _, event in record.list_events("cloud", "batches_synced"):
+        for sensor, _, numbers in event["rows"]:
+            last = get_event_sequence(max(numbers, default=0))
+            missing = set(range(LABEL_DAY_COUNT, max(numbers, default=0))).difference(numbers)
+            late_events[sensor].update(item for item in map(get_event_sequence, missing) if item < last)
+    for sensor, changes in record.group_sensor_events("alarm_changed").items():
+        overtaken.update((sensor, len(changes) - age) for age in range(2 * len(late_events[sensor])))
+    return overtaken
+
+
+def get_event_sequence(batch_number):
+    return (batch_number - LABEL_DAY_COUNT) // NIGHTS_PER_EVENT + 1
+
+
 def check_alarms_reach_cloud(record):
-    """An acknowledged event is stored once, also after a restore, and the final states agree."""
+    """An acknowledged event is stored once, also after a restore, and the final states agree.
+
+    No late report rewrites the history, so it may lack a leak that had ended before its batches came.
+    """
 
     def list_alarms(kind):
         events = (event for _, event in record.list_events("sensors", kind))
         return [((event["sensor_index"], event["sequence"], event["state"]), event) for event in events]
 
     raised, violations = [alarm for alarm, _ in list_alarms("alarm_changed")], []
+    overtaken = list_overtaken_events(record)
     for name, event in dict(record.list_events("cloud", "alarms_stored")).items():
         stored, final_states = Counter(map(tuple, event["rows"])), defaultdict(int)
         final_states.update((sensor, state) for sensor, _, state in event["rows"])
@@ -194,7 +280,7 @@ def check_alarms_reach_cloud(record):
         violations += [
             f"{name} lacks the acknowledged alarm event {alarm}"
             for alarm, _ in list_alarms("alarm_acknowledged")
-            if alarm not in stored
+            if alarm not in stored and alarm[:2] not in overtaken
         ]
         violations += [
             f"{name} has the alarm state {final_states[sensor]} for sensor {sensor}, expected {state}"
@@ -221,13 +307,16 @@ def check_alarms_arrive_in_two_wakes(record):
     deferrals_s = [event["time_s"] for _, event in record.list_events("cloud", "alarms_deferred")]
     commit_times_s, discarded = record.list_commit_times_s(), record.discarded_indexes
     lost_s, restored_s = commit_times_s[[discarded.start, discarded.stop]] if discarded else (np.inf, np.inf)
-    delays_s = list_delivery_delays_s(record)
-    for sensor, events in group_sensor_events(record, "alarm_changed").items():
+    delays_s, wakes = list_delivery_delays_s(record), select_served_wakes(record)
+    overtaken = list_overtaken_events(record)
+    for sensor, events in record.group_sensor_events("alarm_changed").items():
         gateways = np.unique(record.sensor_gateways[:, sensor])
         faults_s = [time_s for gateway in gateways for time_s in fault_times_s[f"gateway-{gateway}"]]
-        wakes_s = list_wake_times_s(record, sensor)
+        wakes_s = wakes["time_s"][wakes["sensor"] == sensor]
+        unused_count = sum((sensor, event["sequence"]) in overtaken for event in events)
         for event in events:
-            times_s = [time_s for time_s, sequence in logged_s[sensor] if sequence >= event["sequence"]]
+            min_sequence = event["sequence"] - unused_count
+            times_s = [time_s for time_s, sequence in logged_s[sensor] if sequence >= min_sequence]
             arrived_s = min(
                 (time_s for time_s in times_s if not lost_s <= time_s < restored_s), default=np.inf
             )

@@ -22,7 +22,10 @@ from maskvote.simulation.fleet_data import FleetSource, OnDemandClips, generate_
 from maskvote.simulation.scenario import Attack, FleetTable, ModelTable, Scenario, draw_district_sizes
 from maskvote.simulation.signals import DEFAULT_FAMILY
 from maskvote.simulation.training_setup import create_registry, create_scenario_settings
+from maskvote.training.cohort import STRATUM_COUNT, UNCONFIRMED_STRATUM
 from maskvote.training.plan import choose_cohort_size
+from maskvote.training.plan_radio import RadioSettings
+from maskvote.training.round_counts import choose_round_counts
 
 DEPLOYMENT_FILE_NAME = "deployment.bin"
 TEMPLATE_DISTRICT_COUNT, TEMPLATES_PER_DISTRICT = 12, 20
@@ -30,6 +33,8 @@ TEMPLATE_ROUND_COUNT = 200
 SIZE_SPREAD, MAX_DISTRICT_SIZE = 1.8, 7000
 FULL_SIZE_ATTACK = Attack(kind="adaptive", share=0.1, placement="random", district_share=0.35)
 UNLIMITED_BUDGET = RadioBudget(1e12, 3600.0)  # `configure` would refuse a period of seconds on a real radio.
+# Every gateway broadcasts, in windows that suit a period of seconds.
+BROADCAST_OVERRIDES = {"broadcast_min_sensor_count": 1, "broadcast_guard_s": 0.2}
 
 
 @dataclass(frozen=True)
@@ -48,6 +53,7 @@ class Deployment:
     seed: int = 1
     has_own_clips: bool = False
     attackers: frozenset[int] = frozenset()
+    unlabelled_percent: int = 0
 
     @cached_property
     def sensor_districts(self):
@@ -56,6 +62,13 @@ class Deployment:
     @property
     def round_period_s(self):
         return self.enrollment.parameters.round_period_s
+
+    @property
+    def radio(self):
+        """Without a channel limit, the sensors still meter their airtime at the default rate."""
+        radio = self.enrollment.parameters.radio or RadioSettings()
+        is_unlimited = radio.bits_per_second == UNLIMITED_BUDGET.bits_per_second
+        return RadioSettings(poll_interval_s=radio.poll_interval_s) if is_unlimited else radio
 
     @property
     def cohort_size(self):
@@ -74,6 +87,11 @@ class Deployment:
 
 def get_template_index(sensor, district):
     return district % TEMPLATE_DISTRICT_COUNT * TEMPLATES_PER_DISTRICT + sensor % TEMPLATES_PER_DISTRICT
+
+
+def is_unlabelled(sensor, unlabelled_percent):
+    """`sensor` may be an array. The result is independent of `sensor % 100`, which selects the attackers."""
+    return (37 * sensor + 61 * (sensor // 100)) % 100 < unlabelled_percent
 
 
 def get_sensor_name(sensor):
@@ -130,6 +148,18 @@ def open_own_clips(deployment):
     )
 
 
+def create_radio_settings(arguments):
+    if (bits_per_second := arguments.radio_bits_per_second) is None and arguments.poll_interval_s is None:
+        return None
+    return RadioSettings(
+        bits_per_second or UNLIMITED_BUDGET.bits_per_second,
+        UNLIMITED_BUDGET.seconds_per_hour,
+        gateway_duty_cycle=arguments.gateway_duty_cycle if bits_per_second else 1.0,
+        broadcast_address=arguments.broadcast_address,
+        poll_interval_s=arguments.poll_interval_s,
+    )
+
+
 def provision_run(arguments):
     sizes = draw_district_sizes(
         arguments.seed, arguments.sensors, arguments.gateways, SIZE_SPREAD, MAX_DISTRICT_SIZE
@@ -147,9 +177,15 @@ def provision_run(arguments):
     districts = np.repeat(np.arange(len(sizes)), sizes)
     sensors = np.arange(len(districts))
     clip_indexes = sensors if arguments.own_clips else get_template_index(sensors, districts)
+    strata = create_registry(data).get_strata()[clip_indexes]
+    if arguments.unlabelled_percent:
+        strata[is_unlabelled(sensors, arguments.unlabelled_percent)] = UNCONFIRMED_STRATUM
+        counts = choose_round_counts(np.bincount(strata, minlength=STRATUM_COUNT), settings.round_count)
+        settings = msgspec.structs.replace(settings, review_round_count=counts.review)
+    radio = create_radio_settings(arguments)
     plan = ClusterPlan(
-        parameters=ClusterParameters(settings, arguments.period_s, cohort_size, arguments.seed),
-        strata=create_registry(data).get_strata()[clip_indexes].tobytes(),
+        parameters=ClusterParameters(settings, arguments.period_s, cohort_size, arguments.seed, radio),
+        strata=strata.tobytes(),
         trusted=data.trusted,
         sensor_districts=districts,
         sensor_names=[get_sensor_name(sensor) for sensor in range(arguments.sensors)],
@@ -157,6 +193,7 @@ def provision_run(arguments):
         clouds=allocate_addresses(arguments.cloud_hosts, 3, arguments.first_port),
         gateways=allocate_addresses(arguments.gateway_hosts, len(sizes), arguments.first_port + 6),
         start_time_s=time.time(),
+        gateway_overrides=BROADCAST_OVERRIDES if arguments.broadcast_address else {},
         radio_budget=UNLIMITED_BUDGET,
     )
     cluster = provision_cluster(plan, arguments.deployment)
@@ -176,6 +213,7 @@ def provision_run(arguments):
         arguments.seed,
         arguments.own_clips,
         attackers,
+        arguments.unlabelled_percent,
     )
     (arguments.deployment / DEPLOYMENT_FILE_NAME).write_bytes(msgspec.msgpack.encode(deployment))
     print(f"The largest district, with {max(sizes)} sensors, has the primary gateway-{np.argmax(sizes)}")

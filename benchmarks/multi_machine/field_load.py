@@ -3,17 +3,22 @@
 import json
 from collections import Counter, defaultdict
 
-from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
+from benchmarks.multi_machine.log_model import (
+    DAY_S,
+    FIELD_SENSOR_STRIDE,
+    FIRST_LABEL_DAY,
+    LABEL_DAY_COUNT,
+    NIGHTS_PER_EVENT,
+)
 from maskvote.atomic_files import write_file
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 
-FIELD_SENSOR_STRIDE = 10  # Every labelled sensor is among these, which also have the alarms.
-MAX_ALARM_EVENT_COUNT, NIGHTS_PER_EVENT = 6, 3
+MAX_ALARM_EVENT_COUNT = 6
 QUIET_BIN, LEAK_BIN = 100, 255
 
 
 def create_batch(day, score_bin):
-    time_s = (FIRST_LABEL_DAY + day) * DAY_S + DAY_S // 12
+    time_s = day * DAY_S + DAY_S // 12
     stamps = UNKNOWN_STAMP, UNKNOWN_STAMP
     return Batch(
         BatchSource.IMPORT_WITH_ALARMS, *stamps, 1, time_s, time_s, score_bin, int(score_bin == LEAK_BIN)
@@ -50,8 +55,15 @@ class FieldLoad:
         score_bins = [QUIET_BIN] * (1 if sensor % FIELD_SENSOR_STRIDE else LABEL_DAY_COUNT)
         for index in range(self._event_counts[sensor]):
             score_bins += [QUIET_BIN if index % 2 else LEAK_BIN] * NIGHTS_PER_EVENT
+        if sensor % FIELD_SENSOR_STRIDE == 0 and journal.next_number < len(score_bins):
+            fields = {"sensor_index": sensor, "journal_id": journal.journal_id, "score_bins": score_bins}
+            self._events.append_event("batches_added", **fields)
+        # The other sensors report last night, without which a release's deferral of the alarms never ends.
+        first_day = (
+            int(self._events.get_time_s() // DAY_S) - 1 if sensor % FIELD_SENSOR_STRIDE else FIRST_LABEL_DAY
+        )
         for day in range(journal.next_number, len(score_bins)):
-            journal.add_batch(create_batch(day, score_bins[day]), release)
+            journal.add_batch(create_batch(first_day + day, score_bins[day]), release)
         if (last := journal.entries[-1]).release != release:
             journal.rescore_batch(journal.next_number - 1, last.batch, release)
             agent.reporter.resend_batches(journal.next_number - 1)

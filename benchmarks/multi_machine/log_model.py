@@ -7,6 +7,9 @@ import numpy as np
 # Labels cover whole days of this range, so one digit per day describes a sensor's labels.
 DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT = 86400, 20000, 12
 NO_LABELS = "0" * LABEL_DAY_COUNT
+FIELD_SENSOR_STRIDE = 10  # Every sensor with imported labels is among these, which also have the alarms.
+NIGHTS_PER_EVENT = 3  # Each start or end of an alarm adds this many batches, after those of the label days.
+ALARM_STATUSES = {"acknowledge_alarms": "acknowledged", "assign_alarms": "assigned", "close_alarms": "closed"}
 SETTING_NAMES = (
     "round_period_s",
     "cohort_size",
@@ -21,7 +24,8 @@ class ModelState:
     """`revoked`, `sensor_districts` and `cohort_size` apply to the open round; others follow all commands.
 
     `rollback_number` is the version that the last rollback published, or the restore that has resumed its
-    pending release. `labels` is by sensor, and `district_gateways` is int[districts, 2].
+    pending release. `labels` is by sensor, `alarm_statuses` by alarm ID, and `district_gateways` is
+    int[districts, 2].
     """
 
     gateways: frozenset
@@ -39,6 +43,9 @@ class ModelState:
     operators: frozenset = frozenset()
     settings: dict = field(default_factory=dict)
     labels: dict = field(default_factory=dict)
+    alarm_statuses: dict = field(default_factory=dict)
+    teacher_number: int = 0
+    has_teacher: bool = False
 
 
 def parse_index(name):
@@ -71,6 +78,12 @@ def apply_command(state, action, arguments):
             districts = state.next_sensor_districts.copy()
             districts[sensors] = parse_index(arguments["district"])
             state = replace(state, next_sensor_districts=districts)
+        case "enroll_sensors":
+            districts = np.append(state.next_sensor_districts, list(map(parse_index, arguments["districts"])))
+            state = replace(state, next_sensor_districts=districts)
+        case "acknowledge_alarms" | "assign_alarms" | "close_alarms":
+            statuses = dict.fromkeys(arguments["alarm_ids"], ALARM_STATUSES[action])
+            state = replace(state, alarm_statuses=state.alarm_statuses | statuses)
         case "enroll_operator":
             state = replace(state, operators=state.operators | {arguments["name"]})
         case "revoke_operator":
@@ -97,8 +110,18 @@ def resumes_rollback(entry, previous, states):
     return entry.release is None and any(state.release_number < state.rollback_number for state in backups)
 
 
+def restore_state(backup, lost):
+    """A restore continues from the state of its `backup`, but with the revocations of the `lost` one."""
+    return replace(
+        backup,
+        next_revoked=lost.next_revoked,
+        gateways=backup.gateways & lost.gateways,
+        operators=backup.operators & lost.operators,
+    )
+
+
 def replay_log(record):
-    """Return the ModelState after each entry. A restore continues from the last entry of its backup."""
+    """Return the ModelState after each entry."""
     sent = {
         event["command_id"]: event["command"] for _, event in record.list_events("operator", "command_sent")
     }
@@ -106,7 +129,7 @@ def replay_log(record):
     states, state = [], ModelState(frozenset(range(record.gateway_count)), record.cohort_size, *topology)
     for index, entry in enumerate(record.entries):
         if record.discarded_indexes and index == record.discarded_indexes.stop:
-            state = states[record.discarded_indexes.start - 1]
+            state = restore_state(states[record.discarded_indexes.start - 1], state)
         if (command := entry.command) is not None:
             state = apply_command(state, command.action, sent.get(command.command_id, command.arguments))
             state = replace(state, command_id=command.command_id)
@@ -120,6 +143,10 @@ def replay_log(record):
                 sensor_districts=state.next_sensor_districts,
                 cohort_size=state.settings.get("cohort_size", record.cohort_size),
             )
+        if entry.teacher is not None:
+            state = replace(state, teacher_number=entry.teacher.number, has_teacher=True)
+        elif command is not None and command.action in ("rollback", "restore", "retrain"):
+            state = replace(state, has_teacher=False)
         if entry.release is not None:
             state = replace(state, release_number=entry.release.number)
         states.append(state)

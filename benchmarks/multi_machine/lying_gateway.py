@@ -1,4 +1,4 @@
-"""A gateway that inverts its tallies, and in every other round offers its sensors forged models."""
+"""A gateway that inverts its tallies, drops reports, and in every other round offers forged models."""
 
 import msgspec
 import numpy as np
@@ -18,6 +18,11 @@ def invert_tally(node, message):
     forgery = GatewayForgery(direction, 1.0, "tally")
     content = forge_report(forgery, node.intake.parameters.settings, 2, message.content)
     return msgspec.structs.replace(message, content=content)
+
+
+def drop_reports(queue):
+    """The sensors still get their receipts."""
+    queue.read_reports = lambda *_: ([], queue.end_sequence)
 
 
 def forge_sensor_updates(intake):

@@ -19,7 +19,7 @@ from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import split_address
 
 TIMEOUT_S = 10
-MOVED_SENSOR_COUNT = 20
+MOVED_SENSOR_COUNT, ENROLLED_SENSOR_COUNT = 20, 2
 
 
 class Maintenance:
@@ -52,6 +52,18 @@ class Maintenance:
             if stopped.wait(gap_s):
                 return
             task()
+
+    def enroll_sensors(self, stopped, gap_s):
+        indexes = count(len(self._deployment.sensor_districts))
+        while not stopped.wait(gap_s):
+            names = [get_sensor_name(next(indexes)) for _ in range(ENROLLED_SENSOR_COUNT)]
+            districts = [f"district-{random.randrange(len(self._districts))}" for _ in names]
+            rows = "".join(f"{name},{district}\n" for name, district in zip(names, districts, strict=True))
+            fleet_file = self._scratch_directory / "enrolled.csv"
+            fleet_file.write_text(f"sensor_id,district_id\n{rows}")
+            options = "-o", self._scratch_directory / names[0], *random.choice([(), (), (), ("--now",)])
+            command = {"action": "enroll_sensors", "sensors": names, "districts": districts}
+            self._commit_command(command, "sensors", "enroll", fleet_file, *options)
 
     def _move_sensors(self):
         sensors = random.sample(range(len(self._deployment.sensor_districts)), MOVED_SENSOR_COUNT)

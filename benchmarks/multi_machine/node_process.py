@@ -11,8 +11,8 @@ import msgspec
 from benchmarks.multi_machine.deployment import list_bundles
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.injected_faults import KINDS, FaultInjector
-from benchmarks.multi_machine.lying_gateway import forge_sensor_updates, invert_tally
-from maskvote.cloud.field.alarm_events import Cause
+from benchmarks.multi_machine.lying_gateway import drop_reports, forge_sensor_updates, invert_tally
+from benchmarks.multi_machine.node_probes import CloudProbe, GatewayProbe
 from maskvote.cloud.gateways.relay import list_requests
 from maskvote.cloud.main import run_cloud
 from maskvote.field.nights import DEFERRING_RULE
@@ -67,10 +67,13 @@ def parse_peak_fault(text):
 
 
 class NodeProcess:
-    def __init__(self, name, arguments):
+    def __init__(self, name, arguments, has_duty_cycle):
         self._name, self._arguments, self._is_cloud = name, arguments, name.startswith("cloud")
         self._recorder = NodeRecorder(arguments.records, name)
         self._events = EventLog(arguments.records, name)
+        self._probe = (CloudProbe if self._is_cloud else GatewayProbe)(self._events)
+        if has_duty_cycle and not self._is_cloud:
+            self._probe.meter_transmissions()
         self._faults = [fault for fault in arguments.peak_fault if fnmatch(name, fault.pattern)]
         self._node = self._struck_round = self._leader_since_s = None
         self._injector = FaultInjector(arguments.state, name)
@@ -94,25 +97,26 @@ class NodeProcess:
         (run_cloud if self._is_cloud else run_gateway)(config, hooks)
         if self._is_cloud:
             log = self._node.log
-            records = [log.get_record(index) for index in range(log.commit_index + 1)]
+            records = {
+                index: log.get_record(index) for index in log.list_indexes() if index <= log.commit_index
+            }
             path = self._arguments.records / f"{self._name}{FINAL_LOG_SUFFIX}"
             path.write_bytes(msgspec.msgpack.encode(records))
-            sensors = self._node.field.deriver.history.table.list_keys().tolist()
-            rows = [row for sensor in sensors for row in self._list_alarm_events(sensor)]
-            self._events.append_event("alarms_stored", rows=rows)
+            self._probe.record_final_state()
 
     def _attach_node(self, node):
         self._node = node
         self._recorder.attach_node(node)
+        self._probe.attach_node(node)
         if self._has_injected_faults:
             self._injector.poll_file(node.host)
         if self._is_lying:
             self._events.append_event("lying_started")
             forge_sensor_updates(node.intake)
+            drop_reports(node.intake.reports.queue)
         if self._is_cloud:
             node.log.retained_entry_count = self._arguments.retained_entries
             node.handle_message = partial(self._handle_cloud_message, node.handle_message)
-            node.field.deriver.history.table.add_listener(self._record_alarms)
             self._record_connectivity()
 
     def _handle_cloud_message(self, handle_message, peer, message, **options):
@@ -131,19 +135,19 @@ class NodeProcess:
 
     def _record_connectivity(self):
         status = self._node.get_status()
+        is_deferring = self._node.field.calibrator.get_served_policy().rule == DEFERRING_RULE
         self._events.append_event(
             "connectivity",
             clouds=self._injector.select_reachable("cloud", status.connected_clouds),
-            gateway_count=len(self._injector.select_reachable("gateway", status.connected_gateways)),
+            gateways=self._injector.select_reachable("gateway", status.connected_gateways),
+            is_caught_up=self._node.log.is_caught_up,
+            is_deferring=is_deferring,
             phase=status.phase,
             wait_reason=status.wait_reason,
             relayed_request_count=self._relayed_request_count,
             relay_fallback_count=self._node.host.counters["relay_fallbacks"],
         )
-        if (
-            self._node.log.is_leader
-            and self._node.field.calibrator.get_served_policy().rule == DEFERRING_RULE
-        ):
+        if self._node.log.is_leader and is_deferring:
             self._events.append_event("alarms_deferred")
         self._node.host.clock.call_later(CONNECTIVITY_INTERVAL_S, self._record_connectivity)
 
@@ -154,29 +158,15 @@ class NodeProcess:
         elif kind in LOGGED_KINDS:
             self._events.append_event(kind, **fields)
         self._recorder.record_event(kind, fields)
-        if kind == "leader_ready":
+        if kind == "version_held":
+            self._probe.record_roster()
+        elif kind == "leader_ready":
             self._leader_since_s = self._events.get_time_s()
         if kind in ("entry_committed", "version_held") and self._faults and self._node is not None:
             version = self._node.state.version if self._is_cloud else self._node.intake.certified.version
             if (delay_s := version.deadline_s - DEADLINE_LEAD_S - self._events.get_time_s()) > 0:
                 self._node.host.clock.call_later(delay_s, partial(self._handle_deadline, version.number + 1))
         self._apply_matching_faults(kind, fields.get("round_number"))
-
-    def _list_alarm_events(self, sensor):
-        """Return (sensor, sequence, state) of each event, without silence and undone revocations."""
-        events = []
-        for event in self._node.field.monitor.read_events(sensor):
-            if event.is_silence:
-                continue
-            if events and (events[-1].cause, events[-1].number) == (Cause.REVOCATION, event.number):
-                events.pop()
-            else:
-                events.append(event)
-        return [(sensor, sequence, int(event.state)) for sequence, event in enumerate(events, 1)]
-
-    def _record_alarms(self, sensor):
-        if rows := self._list_alarm_events(sensor):
-            self._events.append_event("alarms_logged", rows=[rows[-1][:2]])
 
     def _handle_deadline(self, round_number):
         if not self._is_cloud or self._node.log.is_leader:

@@ -7,7 +7,7 @@ import msgspec
 
 from benchmarks.multi_machine.command_checks import compute_record_digest
 from benchmarks.multi_machine.deployment import get_sensor_name
-from benchmarks.multi_machine.log_model import NO_LABELS, SETTING_NAMES, apply_label_range
+from benchmarks.multi_machine.log_model import NO_LABELS, SETTING_NAMES, apply_label_range, parse_index
 from benchmarks.multi_machine.run_record import compute_specified_release_hash
 from maskvote.cloud.api.backup import BACKUP_FORMAT
 from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
@@ -15,12 +15,15 @@ from maskvote.errors import InputError
 from maskvote.model.model_file import Model
 
 READ_INTERVAL_S, READ_TIMEOUT_S = 0.1, 4.0
+MAX_ALARM_COUNT = 10_000
 LABEL_VALUES = {"no_leak": 1, "leak": 2}
 VIEW_WEIGHTS = {
+    "alarms": 10,
     "audit": 10,
     "backup": 1,
     "configuration": 5,
     "credential": 10,
+    "fleet": 1,
     "labels": 10,
     "model": 5,
     "sensors": 1,
@@ -31,15 +34,16 @@ VIEW_WEIGHTS = {
 class NodeReader:
     """The operator appends to `credential_files` and `labelled_sensors` before it sends their commands."""
 
-    def __init__(self, config_file, address, events, credential_files, labelled_sensors):
+    def __init__(self, config_file, node_index, address, events, credential_files, labelled_sensors):
         self._client, self._address, self._events = ApiClient(config_file), address, events
+        self._node_name = f"cloud-{node_index}"
         self._credential_files, self._labelled_sensors = credential_files, labelled_sensors
 
     def run_reads(self):
         while True:
             time.sleep(READ_INTERVAL_S)
             (view,) = random.choices(list(VIEW_WEIGHTS), VIEW_WEIGHTS.values())
-            fields = {"view": view, "address": self._address, "start_s": self._events.get_time_s()}
+            fields = {"view": view, "node": self._node_name, "start_s": self._events.get_time_s()}
             try:
                 self._events.append_event("node_read", **fields, **getattr(self, f"_read_{view}")())
             except (UnavailableError, InputError) as error:
@@ -51,6 +55,11 @@ class NodeReader:
 
     def _fetch_json(self, path, **query):
         return msgspec.json.decode(self._fetch_body(path, **query))
+
+    def _read_alarms(self):
+        view = self._fetch_json("alarms", status="all", state="leak", limit=MAX_ALARM_COUNT)
+        rows = [(parse_index(row["sensor_id"]), row["alarm_id"], row["status"]) for row in view["alarms"]]
+        return {"value": {"is_current": view["is_current"], "rows": rows}}
 
     def _read_audit(self):
         rows = self._fetch_json("audit", limit=1)
@@ -73,6 +82,9 @@ class NodeReader:
         except InputError:
             return {"subject": path.parent.name, "value": False}
         return {"subject": path.parent.name, "value": True}
+
+    def _read_fleet(self):
+        return {"value": len(self._fetch_json("sensors")["revoked"])}
 
     def _read_labels(self):
         sensor, labels = random.choice(self._labelled_sensors[-20:] or [0]), NO_LABELS

@@ -13,7 +13,7 @@ import msgspec
 
 from benchmarks.multi_machine.deployment import get_sensor_name, load_deployment
 from benchmarks.multi_machine.event_log import EventLog
-from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
+from benchmarks.multi_machine.log_model import DAY_S, FIELD_SENSOR_STRIDE, FIRST_LABEL_DAY, LABEL_DAY_COUNT
 from benchmarks.multi_machine.maintenance import Maintenance
 from benchmarks.multi_machine.node_reader import NodeReader
 from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
@@ -35,6 +35,8 @@ REPETITION_SHARE = 0.2
 REVOKED_SENSOR_COUNT = 20
 LABEL_ROW_COUNT, LABELLED_SENSOR_STRIDE = 200, 20
 MAX_ROLLBACK_DISTANCE = 3
+# With the last one, each release defers all alarms. With the others, only in a fleet of over 30,000 sensors.
+FALSE_ALARM_SETTINGS = (0.001, 0.002, 0.005, 0.01, 10.0)
 # A shorter period or a larger cohort would wait for the longest sleep, 48 periods without a round.
 PLAN_CHANGE_FACTOR = 1.005
 
@@ -48,6 +50,7 @@ class OperatorClient:
         self._bundle_directory = tempfile.TemporaryDirectory(dir=arguments.deployment)
         self._credential_files, self._labelled_sensors = [], []
         self._progress = self._backup = None
+        self._revoked_sensors = set()
         self._sign_incarnation = partial(
             issue_incarnation, load_authority(arguments.deployment / "authority")
         )
@@ -93,6 +96,7 @@ class OperatorClient:
         gaps_s = {
             maintenance.run_tasks: self._arguments.maintenance_gap_s,
             maintenance.change_topology: self._arguments.topology_gap_s,
+            maintenance.enroll_sensors: self._arguments.enrollment_gap_s,
         }
         threads = [
             threading.Thread(target=target, args=(self._stopped, gap_s))
@@ -108,7 +112,8 @@ class OperatorClient:
         if self._arguments.command_gap_s is not None:
             self._write_credential()  # It is never enrolled.
             shared = self._events, self._credential_files, self._labelled_sensors
-            readers = [NodeReader(self._config_file, address, *shared) for address in self._client.addresses]
+            clouds = enumerate(self._deployment.topology.clouds)
+            readers = [NodeReader(self._config_file, i, cloud.client_address, *shared) for i, cloud in clouds]
             tasks += [reader.run_reads for reader in readers]
         return tasks + [self._attempt_recoveries] * (self._arguments.recovery_gap_s is not None)
 
@@ -122,6 +127,7 @@ class OperatorClient:
             self._configure_cluster,
             self._approve_release,
             self._create_backup,
+            self._dispatch_crew,
             lambda: self._commit_command(self._draw_label_import()),
             lambda: self._abandon_command(self._draw_label_import()),
         ]
@@ -143,7 +149,12 @@ class OperatorClient:
             version = status.progress.version if status.progress else None
             self._progress = status.progress or self._progress
             self._events.append_event(
-                "status", node=status.node, health=status.health, reason=status.reason, version=version
+                "status",
+                node=status.node,
+                health=status.health,
+                reason=status.reason,
+                version=version,
+                release=status.progress.released_version if status.progress else None,
             )
 
     def _attempt_recoveries(self):
@@ -222,11 +233,29 @@ class OperatorClient:
         self._commit_command(commands.Resume())
 
     def _revoke_briefly(self):
-        sensors = random.sample(range(len(self._deployment.sensor_districts)), REVOKED_SENSOR_COUNT)
+        """One sensor stays revoked, which no restore may undo."""
+        candidates = set(range(len(self._deployment.sensor_districts))) - self._revoked_sensors
+        sensors = random.sample(sorted(candidates), REVOKED_SENSOR_COUNT)
+        sensors.sort(key=lambda sensor: sensor % FIELD_SENSOR_STRIDE == 0)
+        self._revoked_sensors.add(sensors[0])
         names = [get_sensor_name(sensor) for sensor in sensors]
         self._commit_command(commands.RevokeSensors(names), is_immediate=random.random() < 0.25)
         self._stopped.wait(2 * self._deployment.round_period_s)
-        self._commit_command(commands.ReinstateSensors(names), is_immediate=self._stopped.is_set())
+        self._commit_command(commands.ReinstateSensors(names[1:]), is_immediate=self._stopped.is_set())
+
+    def _dispatch_crew(self):
+        """Take an open alarm through one to three statuses. The outcome "unknown" changes no label."""
+        rows = self._client.get_json("alarms", {"state": "leak", "status": "open"})["alarms"]
+        if not rows:
+            return
+        alarm_ids = [random.choice(rows)["alarm_id"]]
+        steps = [
+            commands.AcknowledgeAlarms(alarm_ids=alarm_ids),
+            commands.AssignAlarms(alarm_ids=alarm_ids, assignee="crew"),
+            commands.CloseAlarms(alarm_ids=alarm_ids, outcome="unknown"),
+        ]
+        for command in steps[: random.randint(1, len(steps))]:
+            self._commit_command(command)
 
     def _roll_back(self):
         if (progress := self._progress) is not None:
@@ -245,7 +274,7 @@ class OperatorClient:
             cohort_size=round(self._deployment.cohort_size / self._plan_factor**10),
             requires_approval=random.random() < 0.5,
             release_interval_rounds=random.randint(3, 8),
-            false_alarms_per_1000=random.randint(1, 100) / 10,
+            false_alarms_per_1000=random.choice(FALSE_ALARM_SETTINGS),
         )
         self._commit_command(command, is_immediate=random.random() < 0.25)
 
@@ -278,6 +307,7 @@ class OperatorClient:
 
     def _create_backup(self):
         self._backup = self._client.send_request(Request("GET", "/v1/backup"))
+        self._events.append_event("backup_created")
 
     def _read_history(self):
         sensor = random.randrange(len(self._deployment.sensor_districts))

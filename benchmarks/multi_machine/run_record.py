@@ -3,8 +3,9 @@
 import hashlib
 import struct
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import chain, pairwise
 from pathlib import Path
 
 import msgspec
@@ -12,12 +13,16 @@ import numpy as np
 
 from benchmarks.multi_machine.event_log import read_event_logs
 from benchmarks.multi_machine.injected_faults import CLOCK_UNIT_S
-from benchmarks.multi_machine.log_model import replay_log
+from benchmarks.multi_machine.log_model import parse_index, replay_log
 from benchmarks.multi_machine.node_process import FINAL_LOG_SUFFIX
 from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.simulation.history.files import list_history_files, read_records
 from maskvote.simulation.history.records import SENSOR_ROW_TYPES, EntryCommitted, SensorBatch
+from maskvote.training.plan_radio import RadioSettings
 
+DEFAULT_POLL_PERIODS = 44
+MAX_INDEX_GAP = 100
+INDEX_FIELDS = {"command_answered": "entry_index", "entry_accepted": "index", "labels_received": "cursor"}
 LEDGER_KINDS = ("ledger_lost", "ledger_outdated")
 
 
@@ -26,7 +31,8 @@ class RunRecord:
     """`final_logs` maps a cloud node to its encoded entries at the end; `entries` is the longest, decoded.
 
     `committed_records` has, by index, every encoding that any cloud node has held as committed. It supplies
-    the `entries` that were compacted, or that a restore discarded: the `discarded_indexes`.
+    the `entries` that were compacted, or that a restore discarded: the `discarded_indexes`. All indexes
+    are those of `create_index_mapper`.
 
     `tables` has the sensors' rows, each sensor's in order. Row i of "acknowledgments" was recorded no later
     than `acknowledgment_times_s[i]`, and likewise for "outcomes". `district_gateways` is int[districts, 2];
@@ -46,6 +52,7 @@ class RunRecord:
     cohort_size: int
     committed_records: dict[int, set[bytes]]
     discarded_indexes: range = range(0)
+    radio: RadioSettings = field(default_factory=RadioSettings)
 
     @cached_property
     def states(self):
@@ -55,14 +62,17 @@ class RunRecord:
     def sensor_gateways(self):
         """Return int[topologies, sensors, 2]: each sensor's gateways in each topology of the run."""
         states = {(id(state.district_gateways), id(state.sensor_districts)): state for state in self.states}
-        return np.stack([state.district_gateways[state.sensor_districts] for state in states.values()])
+        count = len(self.sensor_districts)
+        return np.stack(
+            [state.district_gateways[state.sensor_districts[:count]] for state in states.values()]
+        )
 
     def list_discarded_rounds(self):
-        """Return the rounds from the one that was open in the restored backup to the restore's version."""
+        """Return the rounds from the open one of the restored backup to the open one of the lost log."""
         if not (indexes := self.discarded_indexes):
             return []
-        first, last = (self.entries[index].version_number for index in (indexes.start - 1, indexes.stop))
-        return list(range(first + 1, last + 1))
+        first, last = (self.entries[index - 1].version_number for index in (indexes.start, indexes.stop))
+        return list(range(first + 1, last + 2))
 
     def list_upgraded_rounds(self):
         """Return the round that was open when release 0.1, whose records have format 1, was upgraded."""
@@ -76,6 +86,37 @@ class RunRecord:
         logs = ((name, events) for name, events in self.events.items() if name.startswith(name_prefix))
         pairs = [(name, event) for name, events in logs for event in events if event["kind"] == kind]
         return sorted(pairs, key=lambda pair: pair[1]["time_s"])
+
+    def get_longest_sleep_s(self, period_s):
+        return 12 / 11 * (self.radio.poll_interval_s or DEFAULT_POLL_PERIODS * period_s)
+
+    def group_sensor_events(self, kind):
+        events = defaultdict(list)
+        for _, event in self.list_events("sensors", kind):
+            events[event["sensor_index"]].append(event)
+        return events
+
+    def list_liars(self):
+        return {parse_index(name) for name, _ in self.list_events("gateway", "lying_started")}
+
+    def list_pauses_s(self):
+        """Return, by node, the (start, end) of each time in which its process was stopped."""
+        pauses_s = defaultdict(list)
+        for _, event in self.list_events("supervisor", "node_paused"):
+            pauses_s[event["node"]].append((event["time_s"], event["time_s"] + event["duration_s"]))
+        return pauses_s
+
+    def list_revocations_s(self):
+        """Return, by sensor, the (start, end) of each time from its revocation until a round includes it."""
+        spans_s, previous = defaultdict(list), frozenset()
+        for state, time_s in zip(self.states, self.list_commit_times_s(), strict=True):
+            revoked = state.revoked | state.next_revoked
+            for sensor in revoked - previous:
+                spans_s[sensor].append((time_s, np.inf))
+            for sensor in previous - revoked:
+                spans_s[sensor][-1] = spans_s[sensor][-1][0], time_s
+            previous = revoked
+        return spans_s
 
     def list_second_copy_times_s(self):
         """Return, by index, when a second cloud node had synced one entry there, or infinity."""
@@ -94,6 +135,10 @@ class RunRecord:
 
     def get_version_entries(self):
         return {entry.version.number: entry for entry in self.entries if entry.version is not None}
+
+
+def has_overlap(spans_s, start_s, end_s):
+    return any(first_s <= end_s and start_s <= last_s for first_s, last_s in spans_s)
 
 
 def estimate_clock_offset_s(entry, committed_s):
@@ -133,7 +178,7 @@ def read_sensor_tables(directory):
 def read_committed_records(directory, final_logs):
     records = defaultdict(set)
     for log in final_logs.values():
-        for index, data in enumerate(log):
+        for index, data in log.items():
             if data is not None:
                 records[index].add(data)
     for name, path in list_history_files(directory, ".records"):
@@ -141,6 +186,23 @@ def read_committed_records(directory, final_logs):
             if isinstance(event, EntryCommitted):
                 records[event.index].add(event.record)
     return dict(records)
+
+
+def create_index_mapper(committed_indexes):
+    """A restore skips millions of indexes. Return a function that shortens that gap to MAX_INDEX_GAP."""
+    indexes = sorted(committed_indexes)
+    gaps = [(last, last - first - MAX_INDEX_GAP) for first, last in pairwise(indexes)]
+    gaps = [(last, excess) for last, excess in gaps if excess > 0]
+    return lambda index: index - sum(excess for last, excess in gaps if index >= last)
+
+
+def map_event_indexes(events, map_index):
+    for event in chain.from_iterable(events.values()):
+        if name := INDEX_FIELDS.get(event["kind"]):
+            event[name] = map_index(event[name])
+        elif event["kind"] == "node_read" and event["view"] == "backup":
+            records = event["value"]["records"]
+            event["value"]["records"] = {str(map_index(int(key))): value for key, value in records.items()}
 
 
 def decode_entries(final_log, committed_records):
@@ -167,8 +229,14 @@ def load_run_record(deployment, directory: Path):
     }
     if not final_logs:
         raise SystemExit(f"{directory} has no *{FINAL_LOG_SUFFIX} file; stop the cloud nodes with SIGTERM")
+    committed_records, events = read_committed_records(directory, final_logs), read_event_logs(directory)
+    map_index = create_index_mapper(committed_records)
+    map_event_indexes(events, map_index)
+    committed_records = {map_index(index): records for index, records in committed_records.items()}
+    for name, log in final_logs.items():
+        records = {map_index(index): data for index, data in log.items()}
+        final_logs[name] = list(map(records.get, range(max(records, default=-1) + 1)))
     longest_log = max(final_logs.values(), key=lambda log: len(log) - log.count(None))
-    committed_records = read_committed_records(directory, final_logs)
     entries = decode_entries(longest_log, committed_records)
     return RunRecord(
         deployment.round_period_s,
@@ -177,9 +245,10 @@ def load_run_record(deployment, directory: Path):
         len(deployment.topology.gateways),
         final_logs,
         entries,
-        read_event_logs(directory),
+        events,
         *read_sensor_tables(directory),
         deployment.cohort_size,
         committed_records,
         find_discarded_indexes(longest_log, entries),
+        deployment.radio,
     )

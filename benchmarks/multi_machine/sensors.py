@@ -16,22 +16,28 @@ import msgspec
 import numpy as np
 import uvloop
 
+from benchmarks.multi_machine.broadcast_medium import BroadcastMedium, SensorReceiver
 from benchmarks.multi_machine.deployment import (
     generate_template_fleet,
     get_sensor_bundle_directory,
     get_template_index,
+    is_unlabelled,
     load_deployment,
     open_own_clips,
 )
 from benchmarks.multi_machine.event_log import EventLog
-from benchmarks.multi_machine.field_load import FIELD_SENSOR_STRIDE, FieldLoad, format_labels
+from benchmarks.multi_machine.field_load import FieldLoad, format_labels
 from benchmarks.multi_machine.injected_faults import CLOCK_UNIT_S
+from benchmarks.multi_machine.log_model import FIELD_SENSOR_STRIDE
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
 from benchmarks.multi_machine.supervisor import copy_state_directory
 from maskvote.model.clips import decode_clips
 from maskvote.model.settings import select_substitute_clips
+from maskvote.protocol import coap
 from maskvote.protocol.config import load_config, split_address
 from maskvote.protocol.keys import derive_sensor_secret
+from maskvote.protocol.oscore import encode_integer
+from maskvote.protocol.sensor_messages import HELLO_PATH
 from maskvote.runtime.launcher import Process
 from maskvote.runtime.shell import LoopClock
 from maskvote.runtime.store import SqliteStore
@@ -41,12 +47,14 @@ from maskvote.sensor.main import create_sensor_host
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
+from maskvote.sensor.votes import VoteComputer
 from maskvote.simulation.attacks.kinds import KINDS
 from maskvote.simulation.attacks.view import AttackView
 from maskvote.simulation.scenario import Attack
 from maskvote.simulation.sensors.recorder import SensorRecorder
 from maskvote.simulation.sensors.stores import DiscardingStore
 from maskvote.training.local_training import compute_expected_vote
+from maskvote.training.review_votes import NO_LABEL
 from maskvote.training.vote import encode_vote
 
 RECEIVE_BUFFER_BYTES = 16 * 2**20
@@ -57,6 +65,8 @@ ATTACKER_STRIDE = 100  # Of each 100 consecutive sensors, the first --attacker-p
 ATTACK_TEMPLATE_STRIDE = 5
 DEADLINE_BURST_S = (-0.3, 0.2)
 START_MARKER_DIRECTORY_NAME = "started"
+FLOOD_INTERVAL_S = 0.05
+UNANSWERED_RESULTS = WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET, WakeResult.LISTENED
 
 
 class SharedRadio:
@@ -64,7 +74,7 @@ class SharedRadio:
 
     def __init__(self, topology, agents, meter, loss_rate):
         self._agents, self._meter, self._loss_rate = agents, meter, loss_rate
-        self._addresses, self._requests, self._message_id = {}, {}, 0
+        self.addresses, self._requests, self._message_id = {}, {}, 0
         for index, gateway in enumerate(topology.gateways):
             self.add_gateway(index, gateway.client_address)
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
@@ -74,7 +84,7 @@ class SharedRadio:
 
     def add_gateway(self, index, address):
         host, port = split_address(address)
-        self._addresses[index] = socket.gethostbyname(host), port
+        self.addresses[index] = socket.gethostbyname(host), port
 
     def send_request(self, sensor, gateway, data):
         self._meter(sensor, gateway, data)
@@ -84,7 +94,7 @@ class SharedRadio:
         relayed_id = self._message_id.to_bytes(2)
         self._requests[relayed_id] = sensor, gateway, data[2:4]
         with contextlib.suppress(OSError):  # The agent retries, as after any loss.
-            self._socket.sendto(data[:2] + relayed_id + data[4:], self._addresses[gateway])
+            self._socket.sendto(data[:2] + relayed_id + data[4:], self.addresses[gateway])
 
     def _read_replies(self):
         for _ in range(MAX_BATCH_SIZE):
@@ -92,7 +102,7 @@ class SharedRadio:
                 data, source = self._socket.recvfrom(2**16)
             except OSError:
                 return
-            if (request := self._requests.get(data[2:4])) and source == self._addresses[request[1]]:
+            if (request := self._requests.get(data[2:4])) and source == self.addresses[request[1]]:
                 sensor, gateway, message_id = request
                 self._meter(sensor, gateway, data)
                 if random.random() >= self._loss_rate:
@@ -152,6 +162,11 @@ class SensorWorker:
             deployment.topology, self._agents, self._meter_datagram, arguments.loss_rate
         )
         self._round_number, self._pending = 1, defaultdict(set)  # By sensor, the rounds without an outcome.
+        self._medium = None
+        if address := deployment.radio.broadcast_address:
+            meter = self._events.get_time_s, self._recorder.rows["listening"]
+            self._medium = BroadcastMedium(address, self._radio, arguments.loss_rate, *meter)
+        self._computer, self._votes = VoteComputer(deployment.enrollment), {}
         self._get_expected_vote = lru_cache(1024)(self._compute_expected_vote)
         self._schedulers, self._installed_change_count = {}, 0
         for sensor in sensors:
@@ -162,10 +177,14 @@ class SensorWorker:
             clock.call_later(random.uniform(0, deployment.round_period_s), scheduler.start)
         if arguments.alarm_gap_s is not None:
             self._change_alarm()
+        if arguments.hello_rate is not None:
+            self._flood_gateway(socket.socket(type=socket.SOCK_DGRAM))
 
     async def run_until_drained(self):
         """After SIGTERM, no sensor votes or misses a wake, and each one fetches its last outcome."""
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._start_draining)
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, self._start_draining)
+        loop.set_exception_handler(exit_after_exception)
         gc.freeze()
         gc.disable()  # A full collection of this many agents would stall them for seconds.
         while self._undrained is None or time.monotonic() < self._drain_ends_s[bool(self._undrained)]:
@@ -230,6 +249,19 @@ class SensorWorker:
         self._field.change_alarm(sensor, agent)
         self._schedulers[sensor].report_alarm()
 
+    def _flood_gateway(self, udp_socket):
+        """Send hellos of the first district's sensors to its primary, which must keep its duty cycle."""
+        if self._undrained is not None:
+            return
+        self._host.clock.call_later(FLOOD_INTERVAL_S, partial(self._flood_gateway, udp_socket))
+        districts = self._deployment.sensor_districts
+        sensors = np.flatnonzero(districts == districts[self._sensors.start]).tolist()
+        gateway = self._deployment.topology.districts[districts[self._sensors.start]].primary
+        header = coap.encode_header(coap.NON_CONFIRMABLE, coap.POST, 0, b"")
+        for sensor in random.choices(sensors, k=round(FLOOD_INTERVAL_S * self._arguments.hello_rate)):
+            hello = coap.Message(coap.POST, {coap.URI_PATH: HELLO_PATH}, encode_integer(sensor))
+            udp_socket.sendto(coap.encode_message(hello, header), self._radio.addresses[gateway])
+
     def _open_store(self, directory):
         """Apply --disk-fault, or keep a copy of `directory` for a later start to restore."""
         copy_directory, action = directory.with_suffix(".old"), self._arguments.disk_fault
@@ -261,6 +293,7 @@ class SensorWorker:
             sensor_index=sensor,
             secret=derive_sensor_secret(deployment.fleet_secret, sensor, 0).hex(),
             gateways=gateways,
+            bits_per_second=deployment.radio.bits_per_second,
             seconds_per_hour=self._arguments.seconds_per_hour,
             max_datagram_bytes=self._arguments.max_datagram_bytes,
         )
@@ -271,6 +304,9 @@ class SensorWorker:
             agent = self._create_marked_agent(config, send_datagram)
         if not self._is_attacker(sensor) and self._undrained is None:
             agent.miss_rate, agent.late_share = self._arguments.miss_rate, self._arguments.late_share
+        agent.is_abstaining, agent.review.has_clips = self._lacks_labels(sensor), True
+        if self._medium is not None:
+            agent.listener.receiver = SensorReceiver(self._medium, sensor)
         return agent
 
     def _create_marked_agent(self, config, send_datagram):
@@ -296,19 +332,35 @@ class SensorWorker:
             or sensor % ATTACKER_STRIDE < self._arguments.attacker_percent
         )
 
+    def _lacks_labels(self, sensor):
+        return is_unlabelled(sensor, self._deployment.unlabelled_percent) and not self._is_attacker(sensor)
+
     def _compute_vote(self, sensor, version):
-        if self._undrained is not None:
+        review = self._agents[sensor].review
+        teacher_number = None if review.get_teachers() is None else review.kind.teacher_number
+        if self._undrained is not None or (teacher_number is None and self._lacks_labels(sensor)):
             return None
+        if version.number >= self._round_number:
+            self._votes.clear()
         self._round_number = max(self._round_number, version.number + 1)
-        if self._is_attacker(sensor):
-            expected = self._get_expected_vote(version.publication, None)
-        elif self._own_clips is not None:
-            expected = self._train_locally(version.publication, self._own_clips, sensor)
-        else:
-            template = get_template_index(sensor, int(self._deployment.sensor_districts[sensor]))
-            expected = self._get_expected_vote(version.publication, template)
+        fields = {"sensor_index": sensor, "round_number": version.number + 1}
+        self._events.append_event("vote_computed", **fields, teacher_number=teacher_number)
+        if not self._is_attacker(sensor):
+            return self._computer.encode_payload(sensor, version, self._get_honest_vote(sensor, version))
+        expected = self._get_expected_vote(version.publication, None)
         expected = expected if expected.ndim == 1 else expected[sensor % len(expected)]
         return encode_vote(self._settings, version.number + 1, sensor, expected)
+
+    def _get_honest_vote(self, sensor, version):
+        clip_sets, index, review = self._own_clips, sensor, self._agents[sensor].review
+        if clip_sets is None:
+            clip_sets = self._templates
+            index = get_template_index(sensor, int(self._deployment.sensor_districts[sensor]))
+        if (key := (version.number, review.kind, index, self._lacks_labels(sensor))) not in self._votes:
+            clips = clip_sets[index]
+            labels = np.where(self._lacks_labels(sensor), NO_LABEL, clips.labels).astype(np.int8)
+            self._votes[key] = self._computer.compute_vote(index, version, review, clips.features, labels)
+        return self._votes[key]
 
     def _compute_expected_vote(self, publication, template):
         """For attackers `template` is None, and the result may have one row for each of several."""
@@ -324,16 +376,15 @@ class SensorWorker:
             )
             view = AttackView(*context, indexes, votes, indexes, votes, np.random.default_rng(0))
             return KINDS[self._arguments.attack](view)
-        return self._train_locally(publication, self._templates, template)
-
-    def _train_locally(self, publication, clip_sets, index):
-        shared_clips = select_substitute_clips(self._enrollment_clips, index)
-        return compute_expected_vote(self._settings, publication, clip_sets[index], shared_clips)
+        shared_clips = select_substitute_clips(self._enrollment_clips, template)
+        return compute_expected_vote(self._settings, publication, self._templates[template], shared_clips)
 
     def _handle_wake_end(self, sensor, result):
         self._results[result.name] += 1
         agent = self._agents[sensor]
-        if agent.wake_s is not None and result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET):
+        if agent.wake_s is not None and result not in UNANSWERED_RESULTS:
+            if agent.listener.plan is not None:
+                self._events.append_event("windows_announced", sensor_index=sensor, wake_s=agent.wake_s)
             self._recorder.rows["contacts"].append(
                 (sensor, agent.wake_s, agent.models.verified_release_number)
             )
@@ -345,10 +396,14 @@ class SensorWorker:
     def _record_event(self, kind, fields):
         if kind == "labels_received":
             agent = self._agents[fields["sensor_index"]]
-            cursor = agent.journal._row.label_log_index  # A page's own cursor is a hash.
+            cursor = agent.journal._labels.page_order[0]  # A page's own cursor is a hash.
             self._events.append_event(kind, **fields | {"cursor": cursor, "labels": format_labels(agent)})
         elif kind == "report_acknowledged":
+            if fields["sensor_index"] % FIELD_SENSOR_STRIDE == 0:
+                self._events.append_event(kind, **fields)
             self._field.record_receipt(**fields)
+        elif kind == "broadcast_received":
+            self._events.append_event(kind, **fields)
         if kind in LEDGER_KINDS:
             self._events.append_event(kind, **fields)
             return
@@ -367,6 +422,12 @@ class SensorWorker:
         """Sensors with a disk may lose power, so none of their records waits in memory."""
         if self._arguments.state is not None:
             self._recorder.write_batch(self._round_number)
+
+
+def exit_after_exception(loop, context):
+    """The loop would continue without the rest of the callback's events, which `check` would misreport."""
+    loop.default_exception_handler(context)
+    os._exit(1)
 
 
 def run_sensors(arguments):

@@ -41,6 +41,7 @@ class Supervisor:
     def __init__(self, arguments):
         deployment = load_deployment(arguments.deployment)
         self._arguments, self._period_s = arguments, deployment.round_period_s
+        self._has_duty_cycle = deployment.radio.gateway_duty_cycle < 1
         self._names = deployment.list_nodes(arguments.host)
         if not self._names:
             raise SystemExit(f"--host {arguments.host}: the deployment has no node there")
@@ -88,7 +89,8 @@ class Supervisor:
             self._busy_names.remove(name)
         self._bundle_counts[name] = len(list_bundles(self._arguments.deployment, name))
         log_file = self._arguments.records / f"{name}.log"
-        self._process_ids[name] = Process(lambda: NodeProcess(name, self._arguments).run_node(), log_file).pid
+        inputs = name, self._arguments, self._has_duty_cycle
+        self._process_ids[name] = Process(lambda: NodeProcess(*inputs).run_node(), log_file).pid
 
     def _send_signal(self, name, signal_number):
         if name in self._process_ids:
@@ -107,6 +109,7 @@ class Supervisor:
                 continue
             downtime_s = self._random.uniform(*self._arguments.downtime_s)
             if os.WIFSTOPPED(status):
+                self._events.append_event("node_paused", node=name, duration_s=downtime_s)
                 self._scheduler.enter(downtime_s, 0, self._send_signal, (name, signal.SIGCONT))
             else:
                 del self._process_ids[name]

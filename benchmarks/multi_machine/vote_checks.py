@@ -249,12 +249,12 @@ def check_attackers_are_a_minority(record):
 
 
 def check_honest_gateways_pass_audits(record):
-    liars = {name for name, _ in record.list_events("gateway", "lying_started")}
+    liars = record.list_liars()
     return [
-        f"{name} failed the audit of round {entry.version_number}"
+        f"gateway-{gateway} failed the audit of round {entry.version_number}"
         for _, entry in list_rounds(record)
         for district in entry.round.diagnostics.failed_audit_districts
-        if (name := f"gateway-{entry.round.reporters[district]}") not in liars and entry.format > 1
+        if (gateway := entry.round.reporters[district]) not in liars and entry.format > 1
     ]
 
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.multi_machine.delivery_checks import check_releases_follow_commands
+from benchmarks.multi_machine.run_record import MAX_INDEX_GAP, create_index_mapper
 from benchmarks.multi_machine.vote_checks import check_told_outcomes
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.releases import Release
@@ -103,6 +104,11 @@ def test_restore_must_skip_the_discarded_version_numbers(number):
     record = create_record()
     append_recovery(record, backup_index=3, number=number)
     assert ("check_final_logs_agree" in list_failed_checks(record)) == (number == 2)
+
+
+def test_only_the_gap_before_a_restore_is_shortened():
+    map_index = create_index_mapper([0, 1, 5, 2**24, 2**24 + 1])
+    assert list(map(map_index, [5, 6, 2**24, 2**24 + 2])) == [5, 6, 5 + MAX_INDEX_GAP, 7 + MAX_INDEX_GAP]
 
 
 def test_indexes_that_a_restore_skips_do_not_count_as_compaction():

@@ -1,0 +1,156 @@
+"""Checks of P7: commits resume whenever the promises allow it, and no node exits with an exception."""
+
+import re
+
+import numpy as np
+
+from benchmarks.multi_machine import delivery_checks
+from benchmarks.multi_machine.run_record import estimate_clock_offset_s, has_overlap
+
+MAX_STALL_PERIODS = 4
+MAX_INVITED_SLEEP_PERIODS = 2
+MAX_SAMPLE_GAP_S = 2.0
+EXPECTED_EXIT_STATUSES = (-9, 0, 4)  # killed, stopped, and a storage error
+TURNOUT_PATTERN = re.compile(r"\d+ of (\d+) invited sensors answered in round (\d+)")
+
+
+def list_planned_waits_s(record):
+    """Return the (start, end) of each round that waits for sleeping sensors, as docs/operations.md allows.
+
+    They sleep by the previous plan: at most its longest sleep, or two periods while it invites every sensor.
+    If a command ends such a round, the next one waits again.
+    """
+    waits_s, wait_s, is_idle = [], 0.0, False
+    period_s, cohort_size, sensor_count = record.period_s, record.cohort_size, len(record.sensor_districts)
+    for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
+        if entry.version is None:
+            continue
+        next_period_s = state.settings.get("round_period_s", record.period_s)
+        is_faster = next_period_s < period_s or min(state.cohort_size, sensor_count) > cohort_size
+        starts_schedule = is_idle or (entry.command is not None and entry.command.action == "retrain")
+        wait_s *= entry.round is None
+        if starts_schedule or (is_faster and cohort_size < sensor_count):
+            wait_s = max(wait_s, record.get_longest_sleep_s(period_s))
+        elif is_faster:
+            wait_s = max(wait_s, MAX_INVITED_SLEEP_PERIODS * period_s)
+        if wait_s:
+            deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
+            waits_s.append((time_s, min(deadline_s, time_s + wait_s + next_period_s)))
+        period_s, cohort_size, is_idle = next_period_s, state.cohort_size, not entry.version.is_training
+    return waits_s
+
+
+def list_change_waits_s(record):
+    """Return the (start, end) of each wait after a change in mid-schedule, as cohorts.md allows.
+
+    Only a version that adopts another fleet or plan may start one, which includes a command that starts or
+    ends the review rounds. A command does not restart it.
+    """
+    waits_s, end_s, previous = [], -np.inf, record.states[0]
+    for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
+        if entry.version is None:
+            continue
+        period_s, next_period_s = (
+            item.settings.get("round_period_s", record.period_s) for item in (previous, state)
+        )
+        names = ("revoked", "labels", "sensor_districts", "cohort_size")
+        is_changed = not all(np.array_equal(getattr(previous, name), getattr(state, name)) for name in names)
+        is_changed |= entry.round is None and previous.has_teacher != state.has_teacher
+        if entry.round is not None or time_s >= end_s:
+            may_wait = is_changed and previous.cohort_size < len(record.sensor_districts)
+            end_s = time_s + may_wait * (record.get_longest_sleep_s(period_s) + next_period_s)
+        deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
+        end_s = end_s if deadline_s > time_s + 2 * next_period_s else time_s
+        waits_s.append((time_s, min(end_s, deadline_s)))
+        previous = state
+    return waits_s
+
+
+def is_turnout_low(record, sample, round_start_s):
+    """Whether P4 delays the round after a fault, and the sensors' own acknowledgments confirm its reason.
+
+    The round may use no vote of the last period yet.
+    """
+    if (match := TURNOUT_PATTERN.match(sample["wait_reason"] or "")) is None:
+        return False
+    rows, (invited_count, round_number) = record.tables["acknowledgments"], map(int, match.groups())
+    is_usable = (rows["round"] == round_number) & (
+        record.acknowledgment_times_s < sample["time_s"] - record.period_s
+    )
+    has_fault = any(
+        round_start_s - delivery_checks.LINK_TIMEOUT_S < fault["time_s"] < sample["time_s"]
+        for _, fault in record.list_events("supervisor", "fault")
+    )
+    return has_fault and 3 * len(np.unique(rows["sensor"][is_usable])) < invited_count
+
+
+def count_running_peers(sample, role, pauses_s):
+    """A paused peer keeps its session until the link's timeout."""
+    time_s = sample["time_s"]
+    return sum(not has_overlap(pauses_s[f"{role}-{index}"], time_s, time_s) for index in sample[f"{role}s"])
+
+
+def list_stalls(record):
+    """Return (duration, start, node, last reason) of each time without a new version despite a quorum.
+
+    A quorum is a cloud node that reaches another one and 60% of the gateways, and a third of the invited
+    sensors. Left out are the operator's pauses, the first round, and the time before any sensor transmits.
+    """
+    first_held_s = {}
+    for _, event in record.list_events("gateway", "version_held"):
+        first_held_s.setdefault(event["version_number"], event["time_s"])
+    commit_times_s = sorted(time_s for number, time_s in first_held_s.items() if number > 0)
+    pause_edges_s = [  # from the sending of each pause to the answer to the following resume
+        event["time_s"]
+        for event in record.events.get("operator", ())
+        if event["kind"] == "command_sent" and event["command"]["action"] in ("pause", "resume")
+    ]
+    entry_times_s, versions = record.list_commit_times_s(), record.get_version_entries()
+    datagram_times_s = record.tables["datagrams"]["time_s"]
+    first_datagram_s = datagram_times_s.min() if len(datagram_times_s) else -np.inf
+    stalls, waits_s = {}, [(-np.inf, first_datagram_s), *list_planned_waits_s(record)]
+    waits_s += list_change_waits_s(record)
+    pauses_s = record.list_pauses_s()
+    for name in sorted(name for name in record.events if name.startswith("cloud")):
+        start_s, previous = None, (-np.inf, 0)
+        for _, sample in record.list_events(name, "connectivity"):
+            time_s = sample["time_s"]
+            commit_count = np.searchsorted(commit_times_s, time_s)
+            state = record.states[np.searchsorted(entry_times_s, time_s) - 1]
+            has_quorum = (
+                count_running_peers(sample, "cloud", pauses_s)
+                and 10 * count_running_peers(sample, "gateway", pauses_s) >= 6 * len(state.gateways)
+                and not (commit_count and is_turnout_low(record, sample, commit_times_s[commit_count - 1]))
+            )
+            is_finished = not versions[state.version_number].version.is_training
+            is_idle = np.searchsorted(pause_edges_s, time_s) % 2 or commit_count == 0 or is_finished
+            if not has_quorum or is_idle or any(start <= time_s < end for start, end in waits_s):
+                start_s = None
+            elif start_s is None or time_s - previous[0] > MAX_SAMPLE_GAP_S or commit_count != previous[1]:
+                start_s = time_s
+            else:
+                stalls[name, start_s] = (
+                    time_s - start_s,
+                    start_s,
+                    name,
+                    sample["wait_reason"] or sample["phase"],
+                )
+            previous = time_s, commit_count
+    return sorted(stalls.values(), reverse=True)
+
+
+def check_progress(record):
+    violations = [
+        f"{name} had a quorum for {duration_s:.0f} s from {start_s:.1f}, without a commit: {reason}"
+        for duration_s, start_s, name, reason in list_stalls(record)
+        if duration_s > MAX_STALL_PERIODS * record.period_s
+    ]
+    return violations if any(entry.round for entry in record.entries) else ["no round was committed"]
+
+
+def check_no_node_crashed(record):
+    return [
+        f"{event['node']} exited with status {event['status']} at {event['time_s']:.1f}"
+        for _, event in record.list_events("supervisor", "node_exited")
+        if event["status"] not in EXPECTED_EXIT_STATUSES
+    ]

@@ -1,0 +1,245 @@
+"""The independent checker on reports, broadcasts, review rounds, deltas, closures, P12 and P13."""
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.multi_machine.node_probes import compute_roster_digest
+from benchmarks.multi_machine.review_checks import compute_specified_teacher_hash
+from maskvote.protocol.entries import CommandRecord
+from maskvote.protocol.review_messages import Teacher, compute_teacher_hash
+from maskvote.training.plan_radio import RadioSettings
+from tests.benchmarks import test_multi_machine_checks as base
+from tests.benchmarks.test_multi_machine_checks import (
+    add_events,
+    add_read,
+    add_rows,
+    combine_mutations,
+    create_event,
+    list_failed_checks,
+    set_cell,
+    set_command,
+    set_entry,
+    set_event,
+    set_round,
+)
+
+TEACHER = Teacher(1, base.VERSIONS[1].publication)
+SCORE_BINS = [100] * 12 + [255] * 3
+ALL_BATCHES, STORED_BATCHES = [[0, "ab", range(15)]], [[0, "ab", *pair] for pair in enumerate(SCORE_BINS)]
+LISTED_LEAK = [0, "sensor-0-1", "open"]
+
+
+def create_receipt(time_s, first_number, batch_count, is_saved=False):
+    fields = {"sensor_index": 0, "gateway_index": 0, "journal_id": "ab", "is_saved": is_saved}
+    return create_event(
+        "report_acknowledged", time_s, first_number=first_number, batch_count=batch_count, **fields
+    )
+
+
+def create_alarm_read(time_s, *rows, is_current=True):
+    read = base.create_read("alarms", {"is_current": is_current, "rows": rows})
+    return read | {"start_s": time_s, "time_s": time_s + 0.1}
+
+
+def create_record():
+    """Round 2 is a review round. Sensor 0 reports its leak at 30 s, and cloud-2 runs alone from then on."""
+    record = base.create_record()
+    record.radio = RadioSettings(gateway_duty_cycle=0.1)
+    prefix = int.from_bytes(compute_teacher_hash(TEACHER)[:8], "little")
+    for mutate in (set_entry(1, teacher=TEACHER), set_round(4, teacher_number=1)):
+        mutate(record)
+    add_rows("teachers", (0, 1, prefix))(record)
+    record.events["sensors-0"] += [
+        create_event("vote_computed", 15, sensor_index=0, round_number=2, teacher_number=1),
+        create_event("batches_added", 25, sensor_index=0, journal_id="ab", score_bins=SCORE_BINS),
+        create_receipt(26, 0, 12),
+        create_receipt(30, 12, 3, is_saved=True),
+    ]
+    record.events["gateway-0"] += [
+        create_event("roster_held", 21, version_number=2, digest=compute_roster_digest([0, 4])),
+        create_event("serving", 59),
+        create_event("process_started", 60),
+        create_event("batches_loaded", 61, rows=ALL_BATCHES),
+        create_event("transmitted", 64, size_bytes=900),
+    ]
+    sample = {"clouds": [], "gateways": [0], "is_caught_up": True, "is_deferring": False}
+    record.events["cloud-2"] += [
+        create_event("batches_synced", 27, rows=[[0, "ab", range(12)]]),
+        *(create_event("connectivity", time_s, **sample) for time_s in range(30, 58)),
+        create_event("batches_stored", 99, rows=STORED_BATCHES),
+    ]
+    record.events["operator"] += [create_alarm_read(44), create_alarm_read(50, LISTED_LEAK)]
+    return record
+
+
+def add_fault(time_s, node, action, **fields):
+    return add_events("supervisor", create_event("fault", time_s, node=node, action=action, **fields))
+
+
+def add_pause(time_s, node, duration_s):
+    return add_events("supervisor", create_event("node_paused", time_s, node=node, duration_s=duration_s))
+
+
+def set_samples(**fields):
+    return lambda record: [sample.update(fields) for _, sample in record.list_events("", "connectivity")]
+
+
+def add_low_turnout(round_number):
+    """All five sensors have voted in round 2, and none in round 3."""
+    reason = f"1 of 5 invited sensors answered in round {round_number}; 2 are required"
+    return add_events("cloud-0", *(sample | {"wait_reason": reason} for sample in base.STALL_EVENTS))
+
+
+def revoke_sensor(sensor):
+    def mutate(record):
+        command = CommandRecord("revoke-1", "admin", "revoke_sensors", {"sensors": [f"sensor-{sensor}"]})
+        record.entries.append(base.create_entry(30, 3, replace(base.VERSIONS[2], number=3), command=command))
+        for name in ("cloud-0", "cloud-1"):
+            record.events[name].append(create_event("entry_accepted", 30, index=5, hash="ab"))
+
+    return mutate
+
+
+OMIT_LEAK = add_events("operator", create_alarm_read(52))
+FAIL_READ = add_events("operator", create_alarm_read(52) | {"kind": "node_read_failed", "reason": "503"})
+LOSE_LOADED_BATCH = set_event("batches_loaded", rows=[[0, "ab", range(14)]])
+LOSE_STORED_BATCH = set_event("batches_stored", rows=STORED_BATCHES[:-1])
+LOSE_SYNCED_BATCH = add_events("cloud-2", create_event("batches_loaded", 98, rows=[[0, "ab", range(11)]]))
+WITHHOLD_RELEASE = set_cell("contacts", "version", 1, 0)
+ANNOUNCE_WINDOWS = add_events("sensors-0", create_event("windows_announced", 61, sensor_index=0, wake_s=60))
+WITHHOLD_LABELS = combine_mutations(
+    add_rows("contacts", (0, 200, 2)), set_event("labels_received", time_s=201)
+)
+RAISE_SECOND_ALARM = add_events(
+    "sensors-0",
+    *(
+        create_event(kind, 70 + sequence, sensor_index=0, sequence=sequence, state=sequence % 2)
+        for sequence in (2, 3)
+        for kind in ("alarm_changed", "alarm_acknowledged")
+    ),
+)
+STALL = add_events("cloud-0", *base.STALL_EVENTS)
+MUTATIONS = [
+    ("check_teachers_are_committed", set_cell("teachers", "hash_prefix", 0, 1)),
+    ("check_teachers_are_committed", set_cell("teachers", "version", 0, 2)),
+    ("check_votes_use_round_teachers", set_event("vote_computed", teacher_number=None)),
+    ("check_votes_use_round_teachers", set_event("vote_computed", teacher_number=0)),
+    ("check_votes_use_round_teachers", set_round(1, teacher_number=1)),
+    ("check_gateways_hold_rosters", set_event("roster_held", digest=compute_roster_digest([0]))),
+    ("check_gateways_hold_rosters", set_command("revoke_sensors", sensors=["sensor-4"])),
+    (
+        "check_gateways_hold_rosters",
+        set_command("enroll_sensors", sensors=["sensor-5"], districts=["district-4"]),
+    ),
+    ("check_reads_are_current", add_read("fleet", 6)),
+    ("check_reads_are_current", set_command("close_alarms", alarm_ids=["sensor-0-1"])),
+    (
+        "check_broadcasts_deliver_releases",
+        combine_mutations(WITHHOLD_RELEASE, ANNOUNCE_WINDOWS, add_rows("contacts", (0, 70, 0))),
+    ),
+    ("check_radio_budget", add_rows("listening", (0, 3700, 0.1))),
+    ("check_duty_cycles", set_event("transmitted", size_bytes=1000)),
+    (
+        "check_duty_cycles",
+        add_events("gateway-0", *[create_event("transmitted", 9000, size_bytes=952)] * 901),
+    ),
+    ("check_batches_survive_restarts", LOSE_LOADED_BATCH),
+    ("check_batches_survive_restarts", LOSE_SYNCED_BATCH),
+    ("check_saved_batches_were_in_cloud", set_event("batches_synced", time_s=31)),
+    ("check_cloud_has_acknowledged_batches", LOSE_STORED_BATCH),
+    ("check_cloud_has_acknowledged_batches", set_event("batches_stored", rows=STORED_BATCHES * 2)),
+    ("check_cloud_has_acknowledged_batches", set_event("batches_added", score_bins=[100] * 15)),
+    ("check_leaks_are_listed", OMIT_LEAK),
+    ("check_leaks_are_listed", add_events("operator", create_alarm_read(52, is_current=False))),
+    ("check_leaks_are_listed", add_events("operator", create_alarm_read(24, LISTED_LEAK))),
+    ("check_lone_nodes_answer_alarm_reads", FAIL_READ),
+]
+# (check, violation, a cause that excuses it, a similar one that does not)
+EXCUSES = [
+    (
+        "check_batches_survive_restarts",
+        LOSE_LOADED_BATCH,
+        add_fault(59, "gateway-0", "wipe_disk"),
+        add_fault(59, "gateway-0", "damage_disk", table="vote_batches"),
+    ),
+    (
+        "check_cloud_has_acknowledged_batches",
+        LOSE_STORED_BATCH,
+        add_fault(31, "gateway-0", "wipe_disk"),
+        add_fault(27, "gateway-0", "wipe_disk"),
+    ),
+    (
+        "check_alarms_reach_cloud",
+        RAISE_SECOND_ALARM,
+        add_events("cloud-2", create_event("batches_synced", 80, rows=[[0, "ab", [*range(15), 18]]])),
+        add_events("cloud-2", create_event("batches_synced", 80, rows=[[0, "ab", [*range(18), 19]]])),
+    ),
+    ("check_leaks_are_listed", OMIT_LEAK, set_samples(gateways=[1]), set_samples(gateways=[0, 1])),
+    ("check_leaks_are_listed", OMIT_LEAK, add_pause(36, "gateway-0", 2), add_pause(34, "gateway-0", 2)),
+    ("check_leaks_are_listed", OMIT_LEAK, base.START_LYING, add_fault(20, "gateway-0", "wipe_disk")),
+    ("check_leaks_are_listed", OMIT_LEAK, set_samples(is_deferring=True), set_samples(is_caught_up=False)),
+    (
+        "check_lone_nodes_answer_alarm_reads",
+        FAIL_READ,
+        set_samples(is_caught_up=False),
+        set_samples(gateways=[]),
+    ),
+    ("check_wakes_deliver_releases", WITHHOLD_RELEASE, ANNOUNCE_WINDOWS, add_fault(59, "gateway-0", "kill")),
+    ("check_wakes_deliver_releases", WITHHOLD_RELEASE, revoke_sensor(0), revoke_sensor(1)),
+    (
+        "check_wakes_deliver_labels",
+        WITHHOLD_LABELS,
+        add_events("gateway-1", create_event("leaderless_reply", 60, sensor_index=0)),
+        add_events(
+            "gateway-1", base.create_held_event(2, 59), create_event("leaderless_reply", 60, sensor_index=0)
+        ),
+    ),
+    ("check_progress", STALL, add_pause(40, "gateway-2", 5), add_pause(40, "gateway-3", 5)),
+    ("check_progress", STALL, add_pause(40, "cloud-1", 5), add_pause(40, "cloud-2", 5)),
+    (
+        "check_progress",
+        add_low_turnout(3),
+        add_fault(20, "gateway-0", "kill"),
+        add_fault(5, "gateway-0", "kill"),
+    ),
+    ("check_progress", add_fault(20, "gateway-0", "kill"), add_low_turnout(3), add_low_turnout(2)),
+]
+
+
+def test_correct_record_passes():
+    assert list_failed_checks(create_record()) == []
+
+
+@pytest.mark.parametrize(("check_name", "mutate"), MUTATIONS)
+def test_planted_violation_is_caught(check_name, mutate):
+    record = create_record()
+    mutate(record)
+    assert check_name in list_failed_checks(record)
+
+
+def test_every_check_has_a_planted_violation():
+    names = {name for name, _ in base.MUTATIONS + MUTATIONS}
+    assert names == {check.__name__ for check in base.ALL_CHECKS}
+
+
+@pytest.mark.parametrize(("check_name", "mutate", "add_cause", "add_other_cause"), EXCUSES)
+@pytest.mark.parametrize("is_excused", [False, True])
+def test_only_the_documented_cause_excuses(check_name, mutate, add_cause, add_other_cause, is_excused):
+    record = create_record()
+    combine_mutations(mutate, add_cause if is_excused else add_other_cause)(record)
+    assert (check_name in list_failed_checks(record)) != is_excused
+
+
+@pytest.mark.parametrize("revoked", [[], [1]])
+def test_restore_keeps_a_revocation_that_followed_the_backup(revoked):
+    record = base.create_record()
+    set_entry(4, command=CommandRecord("revoke-1", "admin", "revoke_sensors", {"sensors": ["sensor-1"]}))(
+        record
+    )
+    base.append_restore(record)
+    record.events["operator"].append(base.create_read("sensors", revoked) | {"start_s": 31, "time_s": 32})
+    assert ("check_reads_are_current" in list_failed_checks(record)) != bool(revoked)
+
+
+def test_teacher_hash_follows_the_specification():
+    assert compute_specified_teacher_hash(TEACHER) == compute_teacher_hash(TEACHER)
