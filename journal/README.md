@@ -83,6 +83,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Reads in an outage](reads-in-an-outage.md)
 - [Releases are log entries](releases-as-entries.md)
 - [Releases go to a sample first](staged-releases.md)
+- [The leader starts schedules by itself](unattended-retraining.md)
 - [When a round may close](round-quorum.md)
 - [Copying votes to the standby, or having sensors resend them](standby-copy-or-resend.md)
 - [Faults at the gateway that the first checks missed](gateway-faults.md)

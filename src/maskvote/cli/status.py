@@ -93,6 +93,8 @@ def format_status(status: "Status") -> str:
         lines["Version"] = f"{progress.version}, {schedule}"
         release = "none yet" if progress.released_version is None else f"version {progress.released_version}"
         lines["Release"] = "; ".join(filter(None, (release, progress.release_note)))
+        if progress.retraining_note:
+            lines["Retrain"] = progress.retraining_note
         if advice := describe_missing_clips((progress.missing_no_leak_clips, progress.missing_leak_clips)):
             lines["Trusted"] = f"too few clips; {advice}"
         if progress.phase not in ("finished", "release", "paused"):

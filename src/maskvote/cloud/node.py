@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from maskvote.cloud.commands.open_labels import OpenLabelMigration
+from maskvote.cloud.commands.retraining import Retrainer
 from maskvote.cloud.dispatch.service import DispatchService
 from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.gateways.certifier import Certifier
@@ -126,6 +127,7 @@ class CloudNode:
         self.dispatch = DispatchService(host, self.state, self._proposer, self.reports, self.field)
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
         self._open_labels = OpenLabelMigration(host, self.state, self._proposer, self.reports.clock)
+        self.retrainer = Retrainer(host, self.state, self._proposer, self.reports.clock, self.field)
         self.releaser = Releaser(host, self.state, self._proposer, self._stalls)
         self._adopter = ReleaseAdopter(
             host, self.anchor, self.state, self._proposer, self._publisher.sessions
@@ -156,6 +158,7 @@ class CloudNode:
         self.field.calibrator.run_check()
         self.field.stages.run_check()
         self._open_labels.run_check()
+        self.retrainer.run_check()
         start_scrubbing(self.host, self._repair_row)
         self._handle_log_change()
         self._apply_log_change()

@@ -1,5 +1,7 @@
 """The settings that an operator can change, as the API reports them."""
 
+from msgspec.structs import asdict
+
 from maskvote.cloud.api import views
 from maskvote.cloud.commands.training import create_next_planner, fit_next_parameters
 from maskvote.cloud.field.tables import get_alarm_policy
@@ -26,7 +28,6 @@ def describe_configuration(state: ClusterState) -> views.Configuration:
         gateway_duty_cycle=planner.radio.gateway_duty_cycle,
         broadcast_address=planner.radio.broadcast_address or None,
         poll_interval_s=planner.rollout.compute_poll_interval_s(schedule.round_period_s),
-        stages=get_release_policy(state).stages,
         requires_approval=state.control.requires_approval,
         release_interval_rounds=state.control.get_release_interval(schedule.round_period_s),
         false_alarms_per_1000=get_alarm_policy(state).false_alarms_per_1000,
@@ -35,4 +36,5 @@ def describe_configuration(state: ClusterState) -> views.Configuration:
         feature_version=state.parameters.settings.scaling.feature_version,
         trusted_clips=len(trusted),
         secret_clips=len(trusted) - len(list_training_rows(trusted)),
+        **asdict(get_release_policy(state)),
     )

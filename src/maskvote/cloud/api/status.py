@@ -259,6 +259,7 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
         teacher_version=None if state.review.teacher is None else state.review.teacher.number,
         staged_version=None if staged is None else staged.number,
         is_stage_overdue=node.field.stages.is_overdue(),
+        retraining_note=node.retrainer.describe_triggers(),
         missing_leak_clips=missing_leak_count,
         missing_no_leak_clips=missing_no_leak_count,
     )

@@ -39,6 +39,7 @@ class RoundProgress(msgspec.Struct, frozen=True):
     Sensors detect with `released_version`. `release_note` says why a later candidate is not released yet.
     The schedule ends with its `review_rounds`. `teacher_version` is None unless the open round is one.
     Only a sample has `staged_version`; with `is_stage_overdue`, its stage has no verdict after the timeout.
+    `retraining_note` says what starts the next schedule, and is empty if only an operator does.
     While trusted clips are missing, a release from few labelled voters awaits approval.
     """
 
@@ -62,6 +63,7 @@ class RoundProgress(msgspec.Struct, frozen=True):
     teacher_version: int | None = None
     staged_version: int | None = None
     is_stage_overdue: bool = False
+    retraining_note: str = ""
 
 
 class RadioSummary(msgspec.Struct, frozen=True):
@@ -129,6 +131,9 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     broadcast_address: str | None = None
     poll_interval_s: float | None = None
     stages: str = "auto"
+    retrain_interval_days: float = 0.0
+    retrain_labelled_sensors: int = 0
+    retrains_on_drift: bool = False
 
 
 class VersionRow(msgspec.Struct, frozen=True):

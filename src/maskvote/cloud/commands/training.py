@@ -217,7 +217,7 @@ def approve_release(state: ClusterState, version_number: int) -> Parts:
     return parts | {"releases": release_candidate(state, candidate)}
 
 
-def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:
+def start_schedule(state: ClusterState, trusted: LabelledClips) -> LearningState:
     """Start from the version of the latest release, or from that of a rollback whose release is pending."""
     job, deployed = next((job for job in state.release_jobs if job.is_forced), None), state.releases.deployed
     settings, start = state.parameters.settings, state.version.publication
@@ -228,4 +228,4 @@ def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:
     elif state.releases.note and settings.initial_levels:
         # Nothing is released, and the current version follows one that was withheld or not approved.
         start = initialize_state(settings, trusted).publication
-    return {"learning": _restart_learning(state, start)}
+    return _restart_learning(state, start)

@@ -19,6 +19,7 @@ MAX_DISTRICT_COUNT = 10_000
 MAX_GATEWAY_COUNT = 10_000
 MAX_TRUSTED_CLIP_COUNT = 10_000
 MAX_IMPORTED_LABEL_COUNT = 1_000_000
+MAX_RETRAIN_INTERVAL_DAYS = 3660
 MAX_NAME_LENGTH = 200
 MAX_TEXT_LENGTH = 500
 DEFAULT_GROUP_RADIUS_M, MAX_GROUP_RADIUS_M = 200, 2000
@@ -88,6 +89,9 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
     broadcast_address: Annotated[str, msgspec.Meta(max_length=100)] | None = None  # empty for unicast
     poll_interval_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_POLL_INTERVAL_S)] | None = None  # 0: fitted
     stages: StageMode | None = None
+    retrain_interval_days: Annotated[float, msgspec.Meta(ge=0, le=MAX_RETRAIN_INTERVAL_DAYS)] | None = None
+    retrain_labelled_sensors: Annotated[int, msgspec.Meta(ge=0, le=MAX_SENSOR_COUNT)] | None = None
+    retrains_on_drift: bool | None = None
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):

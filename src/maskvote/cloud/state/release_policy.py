@@ -1,4 +1,4 @@
-"""The operator's settings for staged releases."""
+"""The operator's settings for staged releases and unattended retraining."""
 
 import msgspec
 
@@ -9,7 +9,15 @@ RELEASE_POLICY_PART = "release_policy"
 
 
 class ReleasePolicy(msgspec.Struct, frozen=True):
+    """Retraining is off by default, since a schedule costs battery. 0 turns an interval or a count off.
+
+    `retrain_labelled_sensors` counts the sensors whose imported labels have changed since the last `retrain`.
+    """
+
     stages: StageMode = "auto"
+    retrain_interval_days: float = 0.0
+    retrain_labelled_sensors: int = 0
+    retrains_on_drift: bool = False
 
 
 def get_release_policy(state: ClusterState) -> ReleasePolicy:
