@@ -86,6 +86,8 @@ class SensorStore:
             self.host.counters["damaged_rows"] += 1
             self.record_event("row_damaged", table=table)
             self.save_row(table, replacement)
+            if table in (VERSION_TABLE, RELEASE_TABLE):  # A partial download is coded against these.
+                self.save_row(DOWNLOAD_TABLE, None)
             return replacement
 
     def save_row(self, table: str, row: object) -> None:
