@@ -3,12 +3,13 @@
 import time
 from functools import partial
 
-from maskvote.cloud.commands.apply import PreparedCommand, build_command_change, build_command_record
+from maskvote.cloud.commands.apply import build_command_change
 from maskvote.cloud.state import commands
 from maskvote.field.labels import resolve_labels
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.deployment import ANCHOR
+from maskvote.simulation.deterministic.operator_client import prepare_dispatch
 from tests.field.alarm_harness import MIDNIGHT_S, AlarmCluster, get_time_s
 
 METERS_PER_DEGREE = 111_195
@@ -32,12 +33,9 @@ class DispatchCluster(AlarmCluster):
     def run_action(self, command_type, *ids, **fields):
         command = command_type(alarm_ids=[self.prefix + text for text in ids], **fields)
         leader, results = self.leader, []
-        context, find_keys = leader.dispatch.plan_command(command, FIRST_OPERATOR.name)
-        facts = {key: leader.dispatch.read_facts(context, key) for key in find_keys()}
         request = commands.CommandRequest(f"action-{leader.log.next_index:08}", command)
-        record = build_command_record(FIRST_OPERATOR, request)
-        prepared = PreparedCommand(record, lambda _: leader.dispatch.build_parts(context, facts))
-        options = {"anchor": ANCHOR, "operator": FIRST_OPERATOR, "now_s": context.now_s}
+        prepared, now_s = prepare_dispatch(leader, request), leader.reports.clock.get_time_s()
+        options = {"anchor": ANCHOR, "operator": FIRST_OPERATOR, "now_s": now_s}
         build = partial(build_command_change, request=request, prepared=prepared, **options)
         leader.submit_change(build, results.append)
         self._wait_for_result(results)

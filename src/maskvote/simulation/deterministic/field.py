@@ -35,6 +35,10 @@ class FieldActivity:
         for action in imports + [self._toggle_leak] * random.randint(0, MAX_LEAK_CHANGE_COUNT):
             self._cluster.scheduler.call_later(random.uniform(0, duration_s), action)
 
+    def start_leaks(self) -> None:
+        for index in range(len(self._sensors)):
+            self._record_nights(index, True)
+
     def find_blocker(self) -> str | None:
         """Its first call continues each sensor's latest nights."""
         for index in range(len(self._sensors)):

@@ -5,9 +5,15 @@ from collections import Counter
 from dataclasses import dataclass
 from functools import partial
 
-from maskvote.cloud.commands.apply import RepeatedCommandError, build_command_change
+from maskvote.cloud.commands.apply import (
+    PreparedCommand,
+    RepeatedCommandError,
+    build_command_change,
+    build_command_record,
+    get_operations,
+)
 from maskvote.cloud.node import CloudNode, NotLeaderError
-from maskvote.cloud.state.commands import Command, CommandRequest, RevokeGateways
+from maskvote.cloud.state.commands import Command, CommandRequest, DispatchCommand, RevokeGateways
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError
@@ -35,6 +41,20 @@ class PendingCommand:
     def is_recovery(self) -> bool:
         command = self.request.command
         return self.backup is not None or (isinstance(command, RevokeGateways) and command.is_override)
+
+
+def prepare_dispatch(node: CloudNode, request: CommandRequest) -> PreparedCommand | None:
+    """Do what the API does before it proposes a dispatcher's new command, without its threads."""
+    command, dispatch = request.command, node.dispatch
+    if (
+        not isinstance(command, DispatchCommand)
+        or request.command_id in get_operations(node.state).command_indexes
+    ):
+        return None
+    context, find_keys = dispatch.plan_command(command, FIRST_OPERATOR.name)
+    facts = {key: dispatch.read_facts(context, key) for key in find_keys()}
+    record = build_command_record(FIRST_OPERATOR, request)
+    return PreparedCommand(record, lambda _: dispatch.build_parts(context, facts))
 
 
 class OperatorClient:
@@ -94,10 +114,20 @@ class OperatorClient:
         if command.is_recovery:
             self._request_recovery(node, command)
             return
+        try:
+            prepared = prepare_dispatch(node, request)
+        except (InputError, NotLeaderError) as error:
+            on_done(error)
+            return
         now_s = node.host.schedule_clock.get_time_s()
         node.submit_change(
             partial(
-                build_command_change, anchor=ANCHOR, operator=FIRST_OPERATOR, request=request, now_s=now_s
+                build_command_change,
+                anchor=ANCHOR,
+                operator=FIRST_OPERATOR,
+                request=request,
+                now_s=now_s,
+                prepared=prepared,
             ),
             on_done,
         )

@@ -17,6 +17,7 @@ from maskvote.simulation.deterministic.deployment import (
     create_deployment,
 )
 from maskvote.simulation.deterministic.disasters import MAX_REACTION_DELAY_S, Disasters
+from maskvote.simulation.deterministic.dispatch import DispatchActivity
 from maskvote.simulation.deterministic.duty_cycle import RADIO, start_hello_flood
 from maskvote.simulation.deterministic.faults import FaultInjector
 from maskvote.simulation.deterministic.field import FieldActivity
@@ -44,13 +45,21 @@ def run_schedule(
     has_duty_cycle: bool = False,
     has_broadcasts: bool = False,
     has_stages: bool = False,
+    has_dispatch: bool = False,
 ) -> Counter[str]:
     """Return counts of what the schedule covered. Raise ViolationError, or whatever a node raises."""
     logger, handler = logging.getLogger("maskvote"), _FailureHandler(logging.ERROR)
     logger.addHandler(handler)
     try:
         return Schedule(
-            seed, write_trace, is_relayed, has_review, has_duty_cycle, has_broadcasts, has_stages
+            seed,
+            write_trace,
+            is_relayed,
+            has_review,
+            has_duty_cycle,
+            has_broadcasts,
+            has_stages,
+            has_dispatch,
         ).run_phases()
     finally:
         logger.removeHandler(handler)
@@ -76,6 +85,7 @@ class Schedule:
     With `has_duty_cycle`, the gateways have one, and a flood of hellos accompanies the faults.
     With `has_broadcasts`, every round has a release, which the gateways broadcast among injected frames.
     With `has_stages`, every round has a release, which goes to half of the sensors first.
+    With `has_dispatch`, two sensors hear a leak from the start, and a dispatcher handles their alarms.
     """
 
     def __init__(
@@ -87,8 +97,9 @@ class Schedule:
         has_duty_cycle: bool = False,
         has_broadcasts: bool = False,
         has_stages: bool = False,
+        has_dispatch: bool = False,
     ) -> None:
-        self._has_stages = has_stages
+        self._has_stages, self._has_dispatch = has_stages, has_dispatch
         self._gateway_count = count = GATEWAY_COUNTS[seed % len(GATEWAY_COUNTS)]
         districts, review_step = (*range(count), *range(EXTRA_SENSOR_COUNT)), seed // 2 % REVIEW_STEP_COUNT
         deployment = create_deployment(
@@ -113,6 +124,7 @@ class Schedule:
         self._actions, self._reader = OperatorActions(cluster, gateway_change), Reader(cluster)
         self._disasters = Disasters(cluster, self._injector, self._reader)
         self._field = FieldActivity(cluster, self._actions.operator)
+        self._dispatch = DispatchActivity(cluster)
         self._event_counts: Counter[str] = Counter()
         cluster.event_sinks.append(self._record_event)
 
@@ -130,6 +142,9 @@ class Schedule:
             self._actions.operator.submit_command(commands.Configure(release_interval_rounds=1))
         if self._has_stages:
             StageActivity(cluster, self._actions.operator, FAULT_PHASE_S)
+        if self._has_dispatch:
+            self._field.start_leaks()
+            self._dispatch.schedule_actions(FAULT_PHASE_S)
         self._schedule_faults()
         cluster.scheduler.run_for(FAULT_PHASE_S)
         self._record_event("cluster", "HEALED", {})
@@ -145,6 +160,8 @@ class Schedule:
         cluster.wait_until(convergence.find_blocker, CONVERGENCE_TIMEOUT_S)
         self._injector.correct_clocks_without_agreement()
         cluster.wait_until(self._field.find_blocker, CONVERGENCE_TIMEOUT_S)
+        if self._has_dispatch:
+            cluster.wait_until(self._dispatch.find_blocker, CONVERGENCE_TIMEOUT_S)
         cluster.check_airtime()
         self._check_rejections()
         return self._count_coverage(convergence)
@@ -205,7 +222,11 @@ class Schedule:
         )
         if is_log_missing and self._reader.backups and not self._disasters.operator.pending:
             self._disasters.restore_backup()
-        pending = [*self._disasters.operator.pending, *self._actions.operator.pending]
+        pending = [
+            *self._disasters.operator.pending,
+            *self._actions.operator.pending,
+            *self._dispatch.operator.pending,
+        ]
         return f"{pending[0].request} has no answer" if pending else None
 
     def _count_coverage(self, convergence: Convergence) -> Counter[str]:
@@ -215,6 +236,7 @@ class Schedule:
             + self._reader.counts
             + self._actions.operator.counts
             + self._disasters.operator.counts
+            + self._dispatch.operator.counts
         )
         counts.update(
             {
@@ -245,6 +267,7 @@ class Schedule:
             faults=self._event_counts["FAULT"],
             commands=len(audit_trail),
             overrides=sum(command.arguments.get("is_override") is True for command in audit_trail),
+            dispatch_commands=sum(command.action.endswith("_alarms") for command in audit_trail),
             restores=sum(command.action == "recovery" for command in audit_trail),
             releases=len(log.release_hashes),
             entries=len(log.entries) - 1,
