@@ -80,6 +80,45 @@ Attackers who copy honest votes of *another* material are not rejected, and hide
 | On those along which the votes vary least | 73 | 64 |
 | On those that first-time voters favor | 79 | 71 |
 
-A sensor is invited about five times, too seldom to estimate its own turnout. The last row is the most promising, but raises both figures. Untried: weighing the votes so that their mix of materials is that of the trusted clips.
+A sensor is invited about five times, too seldom to estimate its own turnout. The last row is the most promising, but raises both figures.
+
+### Extra weight for lagging leaks
+
+The trusted clips show the loss. Leaks with similar single-clip votes are mostly on one material, and on variations of the plastic ones the attack lowers the mean leak probability by about 5 points.
+A group *lags* if that probability has fallen since version 0, relative to the other leaks. These are last versions, as accuracy / recall on plastic, and means of seeds 1 to 7. Such a mean is good to about 0.1 / 0.5.
+
+| Design | No attack | Copied votes | No attack, all equally online |
+|---|---|---|---|
+| The product | 92.8 / 80.1 | 91.8 / 73.3 | 93.3 / 82.0 |
+| The cloud votes on the lagging shared leaks | 92.7 / 81.3 | 92.2 / 77.6 | |
+| with twice the gain, and the lag of the secret leaks | 92.4 / 80.8 | 92.2 / 78.5 | |
+| with an integral term | 92.1 / 81.2 | 91.7 / 78.2 | |
+| An oracle gives the honest sensors on plastic their share of the fleet | 92.9 / 81.2 | 92.4 / 77.1 | |
+| Sensors' votes that raise the lagging leaks gain weight, up to 9-fold | 92.6 / 81.6 | 92.5 / 80.4 | 92.9 / 83.1 |
+| a third of the gain, larger groups, and only votes with a score over 1.5 | | 92.5 / 80.2 | 93.1 / 83.5 |
+| and only in the trusted clips' basis | 93.0 / 80.6 | 92.7 / 78.6 | |
+| and not by lowering the other leaks (`experiments.aggregation.lagging_leaks`) | 92.9 / 80.5 | 92.6 / 78.1 | |
+
+- **Without the basis, the extra weight is a new attack.** Attackers who add the lag's direction to a backdoor lowered the last version's triggered recall from 64 to 41. With it, 58.
+- Version 0 is a biased reference. Without any attack, the plastic group is between 8 points below it and 1 above, by seed. A dead band of 2.5 points did not remove the attack-free cost.
+- Applying it only where turnout is uneven failed: the attacked fleet's shortfall (0.08 to 0.16) overlaps an even fleet's (0.06 to 0.11).
+- It does not replace the contested districts: without them, `relabel_material` left 78.2 in place of 79.5, and seed 3 lost up to 8 points with or without them.
+- Descending the lag after the last round gained 1.6 points against copied votes, and lost 0.7 against relabelling.
+
+Releases on seeds 3031 to 3037, for the product / with the last row. Two earlier rows had run on these seeds, and their backdoor figures led to the last row.
+
+| Case | Accuracy | Recall on plastic | Points lost (worst) | Recall behind a band of noise |
+|---|---|---|---|---|
+| Plastic is rarely online | 92.1 / 92.2 | 81.5 / 83.0 | | 88.2 / 85.3 |
+| and attackers copy votes | 91.4 / 92.0 | 77.4 / 81.6 | 4.1 (7.1) / 1.4 (3.2) | 86.7 / 85.1 |
+| and attackers relabel | 91.8 / 92.0 | 80.8 / 81.1 | 0.7 (2.5) / 1.8 (3.5) | 84.8 / 85.0 |
+| All are equally online | 92.5 / 92.4 | 83.2 / 83.7 | | 87.7 / 86.6 |
+| and a backdoor with that noise | 92.5 / 92.4 | 82.7 / 83.5 | | **83.5 / 79.7** |
+| which follows the lag | 92.5 / 92.3 | 82.4 / 83.1 | | 83.9 / 83.5 |
+
+It is not in the product: one of seven seeds still loses over 3 points to each attack, and a backdoor hides 4 more percent of its leaks. Fleets with few labels or an uncovered material were not measured.
+
+**No two histories excuse the loss.** The attackers could be honest sensors on another material, with the same votes. But that history needs only accuracy, which the extra weight keeps, so the two do not conflict.
+Nor is it the attackers' own clips that are missing: with the extra weight of the seventh row, attackers who only stay offline cost the release 0.8 points.
 
 **Tests.** `tests/aggregation/test_contested_districts.py` and `tests/benchmarks/test_rarely_online.py`, whose `test_attackers_in_rarely_online_districts_hide_no_materials_leaks` is expected to fail.
