@@ -67,15 +67,15 @@ class Voters:
     def schedule_wakes(self, node: GatewayNode, radio_address: str) -> None:
         period_s = self._enrollment.parameters.round_period_s
         district = node.intake.districts.get_district(node.index)
-        self._radio.add_gateway(node.index, radio_address)
         for sensor in district.roster[district.invitations.mark_invited(0)].tolist():
             if random.random() >= MISS_RATE:
                 delay_s = (FIRST_WAKE_PERIODS + random.uniform(0, WAKE_SPREAD_PERIODS)) * period_s
                 gateway = GatewayAddress(node.index, radio_address)
-                self._clock.call_later(delay_s, partial(self._wake_sensor, sensor, gateway))
+                self._clock.call_later(delay_s, partial(self.wake_sensor, sensor, gateway))
 
-    def _wake_sensor(self, sensor: int, gateway: GatewayAddress) -> None:
+    def wake_sensor(self, sensor: int, gateway: GatewayAddress) -> None:
         if sensor not in self._agents:
+            self._radio.add_gateway(gateway.index, gateway.address)
             secret = derive_sensor_secret(self._fleet_secret, sensor, 0).hex()
             config = SensorConfig(
                 sensor_index=sensor, secret=secret, gateways=(gateway,), seconds_per_hour=3600.0
