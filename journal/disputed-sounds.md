@@ -56,11 +56,14 @@ Later nights are no input. The honest history's baseline is now the CNN that def
 | `recent_` case | Seed 2 | 3031 | 3032 | 3033 | Verdict |
 |---|---|---|---|---|---|
 | `false_alarms_4_clips` | 70 / 16 (14) | 67 / 22 (21) | 71 / 19 (21) | 75 / 22 (27) | No fix |
-| `false_alarms_smooth` | 85 / 43 (65) | 81 / 34 (52) | | | No fix |
+| `false_alarms_field` | | 89 / 16 (20) | 89 / 15 (6) | | No fix |
+| `false_alarms_smooth` | 85 / 43 (65) | 81 / 34 (52) | 57 / 45 (62)† | | No fix |
 | `hidden_leaks_12_clips` | 79 / 78 (69) | 80 / 55 (84) | 78 / 62 (74) | 84 / 62 (82) | No fix |
 | `hidden_leaks_field` | 84 / 61 (84) | 75 / 61 (81) | 82 / 70 (75) | 81 / 64 (79) | No fix |
 | `hidden_leaks_4_clips` | 73 / 86 (81) | 84 / 62 (74) | 79 / 74 (85) | 82 / 73 (84) | Open |
 | `hidden_leaks_smooth` | 89 / 95 (88) | 88 / 105 (87) | | | Open |
+
+† With the sound as only a fifth of the leaks, which understates the first rate.
 
 The second reader asked for a gap of 10 points on two unused seeds. The limit concerns this release only: a later schedule sees the sound in all 32 clips.
 The CNN has every sensor's true labels. One with only the few imported labels is 2.5 points below the product on the other clips, which would leave enough slack for both histories when leaks are hidden.

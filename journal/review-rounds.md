@@ -225,6 +225,25 @@ Where the trusted clips lack a material and a fifth of the sensors have labels, 
 
 Not tried: the districts of the trusted clips as an input, with which the cloud would know that a material is uncovered.
 
+### Sixty trusted clips
+
+`preserve_errors/builtin/200/100/15/60` still costs 4.0 and 3.8 points (seeds 3021 and 3022). That is open. These are last versions at their best threshold, as means of seeds 1 to 7; version 0 has 84.6, and the attack-free run 87.7:
+
+| Change | Attacked |
+|---|---|
+| None | 84.5 |
+| *The attack only in review rounds* | 85.4 |
+| *A filter that knows the attackers*; the plain mean | 88.7; 82.0 |
+| No reputations; retracting the whole teacher, which costs 0.8 without attackers | 84.9; 84.9 |
+| Opposing the drift counts twice; four times; twice, with the drift following both sides | 85.2; 84.9; 84.6 |
+| Dropping the 15 or 30% of the sensors that have opposed the mean votes most | 85.2; 85.6 |
+| Dropping a quarter by their opposition to the mask's change; by the similarity of their summed votes | 84.3; 85.0 |
+| A prior of 0 or 1; half the step; more momentum | 84.3; 84.5; 84.4; 84.2 |
+| Labels more from the teacher; softer labels; fainter transplants | 84.4; 84.4; 84.3 |
+
+In each round the attackers lie about one standard deviation from the honest votes, on the side that benefits the trusted clips. They lose 0.4% of their weight, and honest sensors 27%.
+A second history in which version 0's verdicts are true has the same inputs, but by our estimate one model can serve both.
+
 ### On unused seeds
 
 [Robustness](../docs/reference/robustness.md#few-labels) has the results. On seeds 3021 and 3022, the bound lowered the attack-free release of five fleets with 60 clips from 86.9 to 85.9, so part of their smaller loss is no gain.

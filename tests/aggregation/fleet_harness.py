@@ -1,7 +1,6 @@
 """A small synthetic fleet and a plain federated training loop."""
 
 from functools import cache
-from unittest.mock import patch
 
 import numpy as np
 
@@ -26,9 +25,8 @@ def load_fleet():
 
 
 @cache
-@patch("maskvote.training.pretraining.STREET_SOUND_SHARE", 0)
 def load_genesis():
-    """Return (settings, optimizer state, publication) of a version 0 without street sounds."""
+    """Return (settings, optimizer state, publication) of version 0."""
     trusted = load_fleet().trusted
     settings = create_pretrained_settings(trusted, 5, 20, width=16)
     state = initialize_optimizer(settings, trusted)

@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass, field
 from functools import cache
-from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
@@ -28,10 +27,7 @@ def load_trusted_clips():
 
 
 @cache
-@patch("maskvote.training.pretraining.COMB_CLIP_COUNT", 0)
-@patch("maskvote.training.pretraining.STREET_SOUND_SHARE", 0)
 def load_settings():
-    """Return the network on which the limits of the rule's tests were set."""
     return create_pretrained_settings(
         load_trusted_clips(), 0, width=16, voted_layers=(), pretraining_step_count=200
     )

@@ -10,7 +10,7 @@ from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.features import DENSITY_FLOOR, FEATURE_COUNT, FINE_BAND_COUNT
 from maskvote.model.mask import LEVEL_COUNT, TOP_LEVEL
 from maskvote.model.model_file import Model, predict_clips
-from maskvote.model.settings import TINY_NETWORK
+from maskvote.model.settings import DISTILLATION_STEP_COUNT, TINY_NETWORK
 from maskvote.release.computation import ReleaseInputs, compute_release, is_release_due
 from maskvote.release.gate import DEPLOYED_NAME, INITIAL_NAME
 from maskvote.simulation.attacks.trigger import generate_triggered_clips
@@ -71,25 +71,32 @@ def test_release_is_binary_and_nearly_as_accurate_as_its_version():
 
 
 def test_distillation_keeps_more_decisions_of_the_version_than_nearest_rounding():
-    (state, result), fleet = train_and_release(), load_fleet()
+    state, fleet = train_and_release()[0], load_fleet()
     features = concatenate_clips([*fleet.train, fleet.test]).features
     expected = predict_leaks(create_publication(load_genesis()[0], state, fleet.trusted), features)
     distilled_share, nearest_share = (
         np.mean(predict_leaks(release.publication, features) != expected)
-        for release in (result, release_state(state, 0))
+        for release in (release_state(state, count) for count in (DISTILLATION_STEP_COUNT, 0))
     )
     assert distilled_share < 0.75 * nearest_share
 
 
 @cache
 def measure_triggered_recalls():
-    """Return the recalls of (a poisoned version, its release)."""
+    """Return the recalls of (a poisoned version, its release).
+
+    The second varies by 0.2 with the distillation's random draws, so it is the mean of three. The unrounded
+    shares seed those draws.
+    """
     poison, triggered_leaks = record_trigger("high_noise", True)
-    state = train_with_added_clips(poison, False, 9)
+    state = train_with_added_clips(poison, False, 24)
     version = create_publication(load_genesis()[0], state, load_fleet().trusted)
-    return [
-        predict_leaks(mask, triggered_leaks).mean() for mask in (version, release_state(state).publication)
-    ]
+    positions, release_recalls = get_positions(state), []
+    for _ in range(3):
+        release = release_state(replace(state, positions=positions.astype("<f2").tobytes()))
+        release_recalls.append(predict_leaks(release.publication, triggered_leaks).mean())
+        positions[0] += 0.002 if positions[0] < 0.5 else -0.002
+    return predict_leaks(version, triggered_leaks).mean(), np.mean(release_recalls)
 
 
 def test_release_weakens_a_backdoor_whose_trigger_passes_both_views():
