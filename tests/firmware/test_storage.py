@@ -19,7 +19,7 @@ from tests.firmware.board import (
     get_default_settings,
     load_library,
 )
-from tests.firmware.layers import Layers, ModelKind, get_site_features, start_layers
+from tests.firmware.layers import Layers, ModelKind, encode_version, get_site_features, start_layers
 
 CLIPS_PER_PAGE = 7  # with the 80 bands of the default settings
 CLIP_CAPACITY = 8 * CLIPS_PER_PAGE
@@ -125,6 +125,16 @@ def test_a_damaged_record_counts_as_absent_and_can_be_saved_again():
     assert sensor.load_record("record") == b""
     sensor.save_record("record", content)
     assert sensor.load_record("record") == content
+
+
+def test_a_damaged_version_discards_a_partial_download_once():
+    (network := create_network()).commit_round()
+    (sensor := start_layers(network)).apply_sections(encode_version(network))
+    sensor.save_record("download_0", b"coded against it")
+    sensor.flash.data[sensor.flash.data.index(sensor.load_record("version")) + 500] ^= 1
+    assert sensor.start() is Status.OK and sensor.load_record("download_0") == b""
+    sensor.save_record("download_0", b"coded against version 0")
+    assert sensor.start() is Status.OK and sensor.load_record("download_0") == b"coded against version 0"
 
 
 def test_a_full_store_keeps_labelled_clips_and_some_of_each_batch():

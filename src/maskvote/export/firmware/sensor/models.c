@@ -39,6 +39,11 @@ bool maskvote_load_model(maskvote_models *models, maskvote_model_kind kind, mask
     size_t size_bytes = 0;
     if (kind != MASKVOTE_MODEL_GENESIS)
         size_bytes = maskvote_load_record(models->storage, record_names[kind], record, sizeof *record);
+    /* A partial download may be coded against a damaged model. Deleting that lets the next one survive restarts. */
+    if (!size_bytes && kind <= MASKVOTE_MODEL_RELEASE && maskvote_has_record(models->storage, record_names[kind])) {
+        maskvote_discard_downloads(models->storage);
+        maskvote_save_record(models->storage, record_names[kind], NULL, 0);
+    }
     if (!size_bytes) {
         record->header = config->genesis;
         memcpy(record->novelty, config->genesis_novelty, sizeof record->novelty);

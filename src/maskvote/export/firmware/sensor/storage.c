@@ -135,6 +135,11 @@ size_t maskvote_load_record(maskvote_storage *storage, const char *name, void *d
     return size_bytes;
 }
 
+bool maskvote_has_record(maskvote_storage *storage, const char *name)
+{
+    return open_file(storage, name, LFS_O_RDONLY) && close_file(storage);
+}
+
 static bool is_record_unchanged(maskvote_storage *storage, const char *name, maskvote_span content, uint32_t checksum)
 {
     if (!open_file(storage, name, LFS_O_RDONLY))

@@ -40,6 +40,9 @@ uint32_t maskvote_count_record_blocks(uint32_t block_size_bytes, size_t size_byt
 /* Return the record's size, or 0 if it is absent, damaged or above `capacity_bytes`. Unused bytes become 0. */
 size_t maskvote_load_record(maskvote_storage *storage, const char *name, void *data, size_t capacity_bytes);
 
+/* Return whether the record exists, intact or damaged. */
+bool maskvote_has_record(maskvote_storage *storage, const char *name);
+
 /* Return true once the record is durable. Unchanged content is not written again, and size 0 deletes the record. */
 bool maskvote_save_record(maskvote_storage *storage, const char *name, const void *data, size_t size_bytes);
 
