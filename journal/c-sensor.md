@@ -85,3 +85,22 @@ No transaction spans two records, so each pair has a safe order:
 
 An alarm needs three nights. The bridge skips a day between clips before the sensor's first contact, so the first time token dates them in the past. The cluster has only this sensor,
 so a round waits for its vote under any load. It first timed out, and we blamed the rollout's slots. The cause was a leader that added the next schedule's wait to the last deadline.
+
+## Scoring speed
+
+The limit of 20 million instructions per second at 8 kHz is missed: 12 clips take 51.2 to 54.9 million, with storage. Nothing below is built. The first two rows are the trial's measurements, of scoring alone.
+
+| Step | Million instructions |
+|---|---|
+| Today's code at `-Os`; at `-O2` with link-time optimization and fused multiplications | 47.5; 37.9 |
+| A radix-4 FFT in natural order, for powers of two, with those two sets of flags | 26.1; 19.6 |
+| Floor: CMSIS-DSP's transforms alone | 7.1 |
+
+The FFT takes 70%, and `locate_bin` and the lookups of roots 45%: each access to a bin reverses its bits and divides, and each root takes two cosines with a remainder and a complex product.
+The trial's FFT has a table of 5 kB, but only 2.5 kB of flash are free, so the table must be built in RAM, which has 21 kB free. Its 19.6 million leave no room for storing the clip. So a fix
+also needs the windows from tables, the bands' overlaps computed once per clip, and `-O2` for only those files. Other rates can keep the odd stage, followed by one permutation.
+
+## Errors of a board
+
+An independent port could not tell which of eight mistakes `MASKVOTE_INVALID_BOARD` meant, so each now has a status. A failure of littlefs while every flash function has returned true has its own too:
+it shows a driver that programs other bytes, as when a write wraps around within a page.

@@ -110,4 +110,4 @@ A cluster from 0.1.0 whitens each version anew; its C vote does so too, in 55 kB
 ## A fleet of C sensors
 
 With 10% loss, two killed gateways and a killed leader, 200 POSIX sensors reach 92.17% balanced accuracy, and Python sensors 92.05%
-(`benchmarks/firmware_fleet.py DIRECTORY --seed 3021 --rounds 20 --round-period-s 20`, one run).
+(`benchmarks/firmware_fleet.py DIRECTORY --seed 3021 --rounds 20 --round-period-s 20`, one run). With seed 3031 and later changes to learning, they reach 91.14 and 90.91%.
