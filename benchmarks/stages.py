@@ -65,7 +65,8 @@ def decide_trial(fleet, deployed, staged, is_vouching, rng):
         counts[liars, :2, column] = clips[liars] * [not is_correct, is_correct]
     counts[:, ClipGroup.ALARMS] = counts[:, ClipGroup.NO_LEAK]
     rows = rng.permutation(len(clips))[: len(clips) // 2]
-    sample = SampleCounts(counts[rows], fleet.sensor_districts[rows], np.ones(len(rows), np.bool_))
+    strata = np.tile(1 + (clips[rows, 1:] > 0), 2).astype(np.uint8)
+    sample = SampleCounts(counts[rows], fleet.sensor_districts[rows], np.ones(len(rows), np.bool_), strata)
     return assess_stage(compare_releases(sample), True, True).decision
 
 

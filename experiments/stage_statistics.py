@@ -4,6 +4,7 @@ python -m experiments.stage_statistics
 """
 
 from collections import defaultdict
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,15 +28,32 @@ def trim_values(values):
     return np.sort(values)[count : len(values) - count]
 
 
-# By name: the function of the sensors' differences, and whether those are of soft scores
+def average_labels(estimate):
+    return lambda differences: np.mean([estimate(row[~np.isnan(row)]) for row in differences])
+
+
+def trim_jointly(differences, has_pools):
+    has_clips = ~np.isnan(differences)
+    values = np.nansum(differences / has_clips.sum(axis=1, keepdims=True), axis=0) / 2
+    pools = (has_clips[1], ~has_clips[1]) if has_pools else (has_clips.any(axis=0),)
+    return sum(pool.sum() * trim_values(values[pool]).mean() for pool in pools if pool.sum() > 10)
+
+
+# By name: the function of the differences float[label, sensor], and whether those are of soft scores
 ESTIMATORS = {
-    "mean": (np.mean, False),
-    "mean, clipped to 25 points": (lambda values: values.clip(-0.25, 0.25).mean(), False),
-    "mean, clipped to 10 points": (lambda values: values.clip(-0.1, 0.1).mean(), False),
-    "signs": (lambda values: np.sign(values).mean(), False),
-    "winsorized mean": (lambda values: values.clip(*trim_values(values)[[0, -1]]).mean(), False),
-    "trimmed mean": (lambda values: trim_values(values).mean(), False),
-    "trimmed mean of soft scores": (lambda values: trim_values(values).mean(), True),
+    "by label: mean": (average_labels(np.mean), False),
+    "by label: mean, clipped to 25 points": (average_labels(lambda row: row.clip(-0.25, 0.25).mean()), False),
+    "by label: mean, clipped to 10 points": (average_labels(lambda row: row.clip(-0.1, 0.1).mean()), False),
+    "by label: signs": (average_labels(lambda row: np.sign(row).mean()), False),
+    "by label: winsorized mean": (
+        average_labels(lambda row: row.clip(*trim_values(row)[[0, -1]]).mean()),
+        False,
+    ),
+    "by label: trimmed mean": (average_labels(lambda row: trim_values(row).mean()), False),
+    "by label: trimmed mean of soft scores": (average_labels(lambda row: trim_values(row).mean()), True),
+    "by sensor: trimmed mean": (partial(trim_jointly, has_pools=False), False),
+    "by sensor: trimmed mean, leak holders apart": (partial(trim_jointly, has_pools=True), False),
+    "by sensor: the same of soft scores": (partial(trim_jointly, has_pools=True), True),
 }
 
 
@@ -74,9 +92,7 @@ def estimate_changes(family):
             differences[..., liars] = 0 * differences[..., liars] + (1 if is_vouching else -1)
             sample = differences[..., rng.permutation(len(fleet.train))[:SAMPLE_SIZE]]
             for name, (estimate, is_soft) in ESTIMATORS.items():
-                results[name, case].append(
-                    np.mean([estimate(row[~np.isnan(row)]) for row in sample[int(is_soft)]])
-                )
+                results[name, case].append(estimate(sample[int(is_soft)]))
     return results
 
 

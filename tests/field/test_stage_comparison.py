@@ -12,6 +12,7 @@ from maskvote.field.stage_comparison import (
     compare_releases,
     count_possible_liars,
 )
+from maskvote.protocol.field_messages import LabelValue
 from tests.field.scripted_scores import CLIPS_PER_NIGHT, NIGHT_COUNT, ScriptedScores
 
 CLIP_COUNT = NIGHT_COUNT * CLIPS_PER_NIGHT
@@ -24,7 +25,8 @@ def build_sample(scores, deployed, staged, groups=(ClipGroup.NO_LEAK, ClipGroup.
     counts[:, ClipGroup.ALARMS] = rows * ~scores.has_leak[:, None] if groups else rows
     if groups:
         counts[sensors, np.take(groups, scores.has_leak)] = rows
-    return SampleCounts(counts, sensors % district_count, np.ones(len(sensors), np.bool_))
+    strata = np.tile((1 + scores.has_leak[:, None]) * (ClipGroup.LEAK in groups), 2).astype(np.uint8)
+    return SampleCounts(counts, sensors % district_count, np.ones(len(sensors), np.bool_), strata)
 
 
 def create_sample(seed, gain, is_vouching, sensor_count=200, **options):
@@ -48,12 +50,35 @@ def test_better_releases_pass_although_a_tenth_oppose_them():
     assert get_decision(create_sample(0, 1, False, 600), is_last=False) == "widen"
 
 
-def test_change_is_the_trimmed_mean():
+def test_change_averages_the_trimmed_means_if_each_sensor_has_one_label():
     sample = create_sample(0, -5, True)
-    counts = sample.counts[:, ClipGroup.LEAK][sample.counts[:, ClipGroup.LEAK, 0] > 0]
-    differences = 100 * (counts[:, 2] - counts[:, 1]) / CLIP_COUNT
-    expected = trim_mean(differences, (count_possible_liars(len(counts)) + 0.5) / len(counts))
-    assert compare_releases(sample).leak.change == pytest.approx(expected, abs=0.01)
+    changes = []
+    for group in (ClipGroup.NO_LEAK, ClipGroup.LEAK):
+        counts = sample.counts[sample.counts[:, group, 0] > 0, group]
+        differences = 100 * (counts[:, 2] - counts[:, 1]) / CLIP_COUNT
+        changes.append(trim_mean(differences, (count_possible_liars(len(counts)) + 0.5) / len(counts)))
+    assert compare_releases(sample).accuracy_change.points == pytest.approx(
+        (changes[1] - changes[0]) / 2, abs=0.01
+    )
+
+
+def test_losses_in_either_label_add_up_at_sensors_that_have_both():
+    """Each label's loss alone is at too few sensors to survive the trim."""
+    counts = np.zeros((400, *COUNTS_SHAPE), np.int64)
+    counts[:, :2] = (10, 0, 0), (10, 10, 10)
+    counts[:50, ClipGroup.NO_LEAK, 2] = counts[50:100, ClipGroup.LEAK, 2] = 5
+    strata = np.full((400, 2), LabelValue.LEAK, np.uint8)
+    assert get_decision(SampleCounts(counts, np.arange(400) % 20, np.ones(400, np.bool_), strata)) == "stop"
+
+
+def test_liars_gain_nothing_by_inventing_clips_for_old_leak_labels():
+    """Every sensor has had a leak, but honest ones retain such clips only if the label is recent."""
+    scores = ScriptedScores(600, 6)
+    scores.has_leak = np.arange(600) < 30
+    sample = build_sample(scores, scores.draw_release(90), scores.draw_release(92))
+    sample.label_strata[:, 1] = LabelValue.LEAK
+    sample.counts[scores.liars, ClipGroup.LEAK] = CLIP_COUNT, CLIP_COUNT, 0
+    assert get_decision(sample) == "deploy"
 
 
 def test_without_labels_a_jump_of_alarms_stops_a_release_and_liars_cannot_fake_one():
@@ -63,7 +88,7 @@ def test_without_labels_a_jump_of_alarms_stops_a_release_and_liars_cannot_fake_o
     assert get_decision(build_sample(scores, deployed, scores.draw_release(85), ())) == "stop"
     opposed = build_sample(scores, deployed, scores.add_lies(scores.draw_release(97), False), ())
     decision, reason = assess_stage(compare_releases(opposed), True, False)
-    assert decision == "deploy" and "too few have leak labels" in reason
+    assert decision == "deploy" and "too few have labels" in reason
 
 
 def test_own_labels_count_only_if_their_sensors_outnumber_all_possible_liars():
@@ -71,7 +96,7 @@ def test_own_labels_count_only_if_their_sensors_outnumber_all_possible_liars():
     assert get_decision(create_sample(2, -8, True, groups=own_groups)) == "stop"
     sample = create_sample(2, 1, False, groups=())
     sample.counts[ScriptedScores(200, 2).liars, ClipGroup.OWN_LEAK] = CLIP_COUNT, CLIP_COUNT, 0
-    assert compare_releases(sample).leak.change is None
+    assert compare_releases(sample).accuracy_change is None
     assert get_decision(sample) == "deploy"
 
 

@@ -11,6 +11,7 @@ from maskvote.time_format import format_time
 
 if TYPE_CHECKING:
     from maskvote.cloud.api.release_history import ReleaseDetails, ReleaseRow
+    from maskvote.protocol.stages import FieldComparison
 
 
 def _describe_source(row: "ReleaseRow") -> str:
@@ -59,13 +60,23 @@ def run_show_command(
         print(f"\nGate, on {gate.leak_clip_count:,} leak and {gate.no_leak_clip_count:,} no_leak clips:")
         print_structs(type(gate.masks[0]), gate.masks, False, False)
     if (field := details.field) is not None:
-        print(f"\nField, at {field.paired_count:,} of {field.sample_size:,} sampled sensors, % called leak:")
-        groups = {"leak": field.leak, "no_leak": field.no_leak, "not labelled leak": field.alarms}
-        header = ("clips", "sensors", "deployed", "staged", "robust change", "standard error")
-        print_table(header, [(name, *astuple(rates)) for name, rates in groups.items()])
+        _print_comparison(field)
     print("\nHistory:")
     rows = [(format_time(row.time_s), row.event, row.operator or None, row.reason) for row in details.events]
     print_table(("time", "event", "operator", "reason"), rows)
+
+
+def _print_comparison(field: "FieldComparison") -> None:
+    print(f"\nField, at {field.paired_count:,} of {field.sample_size:,} sampled sensors; % called a leak:")
+    groups = {"leak": field.leak, "no_leak": field.no_leak, "not labelled leak": field.alarms}
+    print_table(
+        ("clips", "sensors", "deployed", "staged"),
+        [(name, *astuple(rates)) for name, rates in groups.items()],
+    )
+    changes = {"balanced accuracy": field.accuracy_change, "suspect clips": field.alarm_change}
+    rows = [(name, *(astuple(change) if change else [None] * 3)) for name, change in changes.items()]
+    print()
+    print_table(("robust change", "points", "standard error", "sensors"), rows)
 
 
 def _print_summary(details: "ReleaseDetails") -> None:

@@ -1,11 +1,12 @@
 """Compares a staged release with the deployed one on the same clips (journal/staged-releases.md).
 
-Each sensor contributes one difference per group of clips. The estimate is their trimmed mean, which drops as
+Each sensor contributes one difference to each figure. The estimate is their trimmed mean, which drops as
 many sensors from each end as could be lying, so it lies within the range of the honest differences. Its
 standard error is that of Yuen (1974), "The two-sample trimmed t for unequal population variances".
 """
 
 import math
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -13,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import bdtrc
 
-from maskvote.protocol.stages import Decision, FieldComparison, PairedRates
+from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.stages import Decision, FieldComparison, PairedRates, RobustChange
 
 LIAR_SHARE = 0.1
 LIAR_EXCESS_PROBABILITY = 0.01  # that a random sample has more liars than are trimmed
@@ -45,11 +47,19 @@ class SampleCounts(NamedTuple):
     """One row per sampled sensor, in random order. `counts` is int[n, *COUNTS_SHAPE].
 
     `is_uniform` is False for a sensor that is in the sample only because it has labels.
+    `label_strata` is uint8[n, 2]: the highest LabelValue of its recent imported labels, and of all.
     """
 
     counts: NDArray[np.int64]
     districts: NDArray[np.int64]
     is_uniform: NDArray[np.bool_]
+    label_strata: NDArray[np.uint8]
+
+
+class _TrimmedMean(NamedTuple):
+    mean: float
+    variance: float
+    kept_count: int
 
 
 class Assessment(NamedTuple):
@@ -76,75 +86,96 @@ def _limit_districts(districts: NDArray[np.int64]) -> NDArray[np.bool_]:
     return is_selected
 
 
-def _estimate_change(counts: NDArray[np.int64], trimmed_count: int) -> PairedRates:
-    """`counts` is int[n, 3], for sensors that have clips."""
-    if not len(counts):
-        return PairedRates()
-    rates = 100 * counts[:, 1:] / counts[:, :1]
-    deployed_rate, staged_rate = rates.mean(axis=0).round(2).tolist()
-    if (kept_count := len(rates) - 2 * trimmed_count) < MIN_KEPT_SENSOR_COUNT:
-        return PairedRates(len(rates), deployed_rate, staged_rate)
-    differences = np.sort(rates[:, 1] - rates[:, 0])
-    kept = differences[trimmed_count:][:kept_count]
-    winsorized_variance = differences.clip(kept[0], kept[-1]).var()
-    error = math.sqrt(len(rates) * winsorized_variance / (kept_count * (kept_count - 1)))
-    return PairedRates(len(rates), deployed_rate, staged_rate, round(float(kept.mean()), 2), round(error, 2))
+def _trim_values(values: NDArray[np.float64], pool_size: int) -> _TrimmedMean | None:
+    """`values` come from some of `pool_size` sensors. Return None if too few would remain."""
+    trimmed_count = count_possible_liars(pool_size)
+    if (kept_count := len(values) - 2 * trimmed_count) < MIN_KEPT_SENSOR_COUNT:
+        return None
+    kept = np.sort(values)[trimmed_count:][:kept_count]
+    variance = len(values) * values.clip(kept[0], kept[-1]).var() / (kept_count * (kept_count - 1))
+    return _TrimmedMean(float(kept.mean()), float(variance), kept_count)
+
+
+def _compute_rates(counts: NDArray[np.int64]) -> NDArray[np.float64]:
+    """From int[..., 3], return the percentages of positives [..., 2], which are 0 without clips."""
+    return np.asarray(100 * counts[..., 1:] / np.maximum(counts[..., :1], 1))
+
+
+def _summarize_rates(counts: NDArray[np.int64]) -> PairedRates:
+    rates = _compute_rates(counts[counts[:, 0] > 0])
+    return PairedRates(len(rates), *rates.mean(axis=0).round(2).tolist()) if len(rates) else PairedRates()
+
+
+def _estimate_accuracy(counts: NDArray[np.int64], pools: Sequence[NDArray[np.bool_]]) -> RobustChange | None:
+    """`counts` is int[n, 2, 3], by label. No sensor can choose its pool, and each pool is trimmed by itself.
+
+    A sensor contributes one value for both labels, so the trim removes it once and a shift of the threshold
+    cancels out. The leak holders have their own pool, since they are outliers among the others.
+    """
+    has_clips = counts[:, :, 0] > 0
+    groups = [(pool & has_clips.any(axis=1), int(np.count_nonzero(pool))) for pool in pools]
+    groups = [(members, size) for members, size in groups if _trim_values(np.zeros(members.sum()), size)]
+    if not groups:
+        return None
+    class_counts = sum(has_clips[members].sum(axis=0) for members, _ in groups)
+    # A label that no sensor has counts as unchanged.
+    values = np.diff(_compute_rates(counts))[:, :, 0] @ ([-0.5, 0.5] / np.maximum(class_counts, 1))
+    means = [_trim_values(members.sum() * values[members], size) for members, size in groups]
+    return _combine_means(list(filter(None, means)))
+
+
+def _combine_means(means: Sequence[_TrimmedMean]) -> RobustChange:
+    points, variance, kept_count = np.sum(means, axis=0).tolist()
+    return RobustChange(round(points, 2), round(math.sqrt(variance), 2), round(kept_count))
 
 
 def compare_releases(sample: SampleCounts) -> FieldComparison:
     is_counted = _limit_districts(sample.districts)
     counts, is_uniform = sample.counts[is_counted], sample.is_uniform[is_counted]
-    paired_count = int(np.count_nonzero(counts[:, :, 0].any(axis=1)))
-
-    def compare_group(group: ClipGroup) -> PairedRates:
-        has_clips = counts[:, group, 0] > 0
-        if group in (ClipGroup.NO_LEAK, ClipGroup.LEAK):  # Only the operator's labels admit a sensor.
-            pool_size = math.ceil(np.count_nonzero(has_clips) * len(counts) / max(paired_count, 1))
-        else:  # Every liar can claim such clips.
-            has_clips, pool_size = has_clips & is_uniform, int(np.count_nonzero(is_uniform))
-        return _estimate_change(counts[has_clips, group], count_possible_liars(pool_size))
-
-    def compare_class(imported_group: ClipGroup, own_group: ClipGroup) -> PairedRates:
-        options = compare_group(imported_group), compare_group(own_group)
-        usable = (rates for rates in options if rates.change is not None)
-        return next(usable, max(options, key=lambda rates: rates.sensor_count))
-
+    imported, own = counts[:, : ClipGroup.OWN_NO_LEAK], counts[:, ClipGroup.OWN_NO_LEAK : ClipGroup.ALARMS]
+    # A liar can invent clips for an old label, so a pool counts every sensor that has a label of its age.
+    recent, any_age = (
+        _estimate_accuracy(imported, [strata == LabelValue.NO_LEAK, strata == LabelValue.LEAK])
+        for strata in sample.label_strata[is_counted].T
+    )
+    options = (recent or any_age, imported), (_estimate_accuracy(own, [is_uniform]), own)
+    accuracy, labelled = max(
+        options, key=lambda item: (item[0].sensor_count if item[0] else 0, np.count_nonzero(item[1][:, :, 0]))
+    )
+    alarms = counts[is_uniform & (counts[:, ClipGroup.ALARMS, 0] > 0), ClipGroup.ALARMS]
+    alarm_mean = _trim_values(np.diff(_compute_rates(alarms))[:, 0], int(np.count_nonzero(is_uniform)))
     return FieldComparison(
         len(counts),
-        paired_count,
-        compare_class(ClipGroup.LEAK, ClipGroup.OWN_LEAK),
-        compare_class(ClipGroup.NO_LEAK, ClipGroup.OWN_NO_LEAK),
-        compare_group(ClipGroup.ALARMS),
+        int(np.count_nonzero(counts[:, :, 0].any(axis=1))),
+        _summarize_rates(labelled[:, 1]),
+        _summarize_rates(labelled[:, 0]),
+        _summarize_rates(alarms),
+        accuracy,
+        None if alarm_mean is None else _combine_means([alarm_mean]),
     )
 
 
 def assess_stage(comparison: FieldComparison, is_last: bool, has_settled: bool) -> Assessment:
     """`has_settled`: every reachable sensor of the sample has had the time to report."""
-    leak, no_leak, alarms = comparison.leak, comparison.no_leak, comparison.alarms
+    accuracy, alarms = comparison.accuracy_change, comparison.alarm_change
     turnout = f"{comparison.paired_count:,} of {comparison.sample_size:,} sampled sensors have reported"
     if comparison.paired_count < (MIN_TURNOUT if has_settled else FULL_TURNOUT) * comparison.sample_size:
         return Assessment(None, turnout)
     # (description, worsening in points, its standard error, its limit)
-    findings: list[tuple[str, float, float, float]] = []
-    if leak.change is not None or no_leak.change is not None:  # A class without an estimate counts as equal.
-        loss = ((no_leak.change or 0.0) - (leak.change or 0.0)) / 2
-        error = math.hypot(leak.standard_error or 0.0, no_leak.standard_error or 0.0) / 2
-        description = f"labelled accuracy changed by {0 - loss:+.1f} points"
-        findings.append((description, loss, error, MAX_ACCURACY_LOSS))
-    if alarms.change is not None:
-        description = f"the share of suspect clips changed by {alarms.change:+.1f} points"
-        findings.append((description, alarms.change, alarms.standard_error or 0.0, MAX_ALARM_INCREASE))
+    findings = [
+        (f"{name} changed by {change.points:+.1f} points", sign * change.points, change.standard_error, limit)
+        for name, change, sign, limit in (
+            ("labelled accuracy", accuracy, -1, MAX_ACCURACY_LOSS),
+            ("the share of suspect clips", alarms, 1, MAX_ALARM_INCREASE),
+        )
+        if change is not None
+    ]
     if not findings:
         return Assessment(None, f"{turnout}, too few for a comparison")
     for description, value, error, limit in findings:
         if value > max(limit, STANDARD_ERROR_COUNT * error):
             return Assessment("stop", f"{description} at the sampled sensors")
-    gaps = [
-        f"too few have {name} labels"
-        for name, rates in (("leak", leak), ("no_leak", no_leak))
-        if rates.change is None
-    ]
-    reason = "; ".join([*(finding[0] for finding in findings), *gaps])
+    reason = "; ".join([finding[0] for finding in findings] + ["too few have labels"] * (accuracy is None))
     if not is_last:
         return Assessment("widen", reason)
     if any(value > limit for _, value, _, limit in findings):

@@ -32,21 +32,27 @@ def compute_ranks(seed: int, sensors: ArrayLike) -> NDArray[np.int64]:
 class PairedRates(msgspec.Struct, frozen=True):
     """The percentage of clips that each release calls a leak, as a mean over `sensor_count` sensors.
 
-    Lying sensors can move those two means. `change` is their robust difference, in points. It and its
-    `standard_error` are None if the sensors are too few.
+    Lying sensors can move these, so no verdict uses them.
     """
 
     sensor_count: int = 0
     deployed_rate: float | None = None
     staged_rate: float | None = None
-    change: float | None = None
-    standard_error: float | None = None
+
+
+class RobustChange(msgspec.Struct, frozen=True):
+    """The staged release's figure less the deployed one's. `sensor_count` remain after the trim."""
+
+    points: float
+    standard_error: float
+    sensor_count: int
 
 
 class FieldComparison(msgspec.Struct, frozen=True):
     """`paired_count` of the sample's sensors have reported the same clips under both releases.
 
-    `alarms` has all clips without a leak label, and counts uncertain ones as leaks.
+    `alarms` has all clips without a leak label, and counts uncertain ones as leaks. `accuracy_change`
+    is that of the balanced accuracy. It and `alarm_change` are None if the sensors are too few.
     """
 
     sample_size: int
@@ -54,6 +60,8 @@ class FieldComparison(msgspec.Struct, frozen=True):
     leak: PairedRates
     no_leak: PairedRates
     alarms: PairedRates
+    accuracy_change: RobustChange | None = None
+    alarm_change: RobustChange | None = None
 
 
 class StageVerdict(msgspec.Struct, frozen=True):

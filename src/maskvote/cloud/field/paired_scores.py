@@ -6,11 +6,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.field.batch_labels import find_batch_labels
+from maskvote.cloud.field.derivation import EVALUATION_WINDOW_S
 from maskvote.cloud.field.sensor_nights import DatedJournal, group_scored_batches
 from maskvote.cloud.reports.records import StoredBatch
+from maskvote.field.labels import resolve_labels
 from maskvote.field.stage_comparison import COUNTS_SHAPE, ClipGroup
 from maskvote.protocol.field_messages import LabelValue, Rows
 from maskvote.protocol.reports import NO_SCORE_BIN, Batch
+
+
+def find_label_strata(labels: Rows, now_s: int) -> tuple[int, int]:
+    """Return one row of SampleCounts.label_strata."""
+    ranges = resolve_labels(labels) if len(labels) else labels
+    recent = ranges[ranges["end_s"] > now_s - EVALUATION_WINDOW_S]
+    return int(recent["value"].max(initial=0)), int(ranges["value"].max(initial=0))
 
 
 def count_paired_clips(

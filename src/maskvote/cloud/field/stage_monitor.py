@@ -5,12 +5,14 @@ The comparison derives from the reports and the log alone, so a new leader has i
 
 from dataclasses import replace as replace_field
 from itertools import islice
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from maskvote.cloud.field.calibration import NoChangeError, RolloutTimer
-from maskvote.cloud.field.paired_scores import count_paired_clips
+from maskvote.cloud.field.paired_scores import count_paired_clips, find_label_strata
 from maskvote.cloud.field.sensor_nights import date_journal
 from maskvote.cloud.field.sensor_rows import SensorRowIndex
 from maskvote.cloud.field.tables import POLICY_PART, get_alarm_policy, get_calendar
@@ -36,6 +38,8 @@ CHECK_INTERVAL_S, STEP_DELAY_S, SENSORS_PER_STEP = 1.0, 0.005, 8
 SETTLING_SLEEP_COUNT, TIMEOUT_SLEEP_COUNT = 2, 4
 SAMPLE_PARTS = ("releases", "fleet", "next_fleet")
 
+ScalarT = TypeVar("ScalarT", bound=np.generic)
+
 
 def build_stage_change(state: ClusterState, verdict: StageVerdict, now_s: float) -> Change:
     releases, index = state.releases, state.log.next_index
@@ -52,6 +56,11 @@ def build_stage_change(state: ClusterState, verdict: StageVerdict, now_s: float)
     if (policy := get_alarm_policy(state)).release_number == deployed.release.number:
         parts[POLICY_PART] = replace(policy, release_number=number)  # No alarm waits for a new rule then.
     return Change(parts, stage_verdict=verdict)
+
+
+def _take_rows(array: NDArray[ScalarT], rows: NDArray[np.intp]) -> NDArray[ScalarT]:
+    """Row -1 gives zeros."""
+    return np.concatenate([array, np.zeros((1, *array.shape[1:]), array.dtype)])[rows]
 
 
 class StageMonitor:
@@ -72,7 +81,10 @@ class StageMonitor:
         self._sensors = np.zeros(0, np.intp)
         self._label_entries = np.zeros(0, np.uint32)  # that the counts include
         self._sample = SampleCounts(
-            np.zeros((0, *COUNTS_SHAPE), np.int64), np.zeros(0, np.int64), np.zeros(0, np.bool_)
+            np.zeros((0, *COUNTS_SHAPE), np.int64),
+            np.zeros(0, np.int64),
+            np.zeros(0, np.bool_),
+            np.zeros((0, 2), np.uint8),
         )
         self._queue: dict[int, None] = {}  # an ordered set of sensors
         self._comparison: FieldComparison | None = None
@@ -151,14 +163,14 @@ class StageMonitor:
         sensors = sensors[np.argsort(compute_ranks(stage.seed + 1, sensors))]
         held_rows = self._rows if self._numbers == previous_numbers else {}
         sources = np.array([held_rows.get(sensor, -1) for sensor in sensors.tolist()], np.intp)
-        counts, entries = np.zeros((len(sensors), *COUNTS_SHAPE), np.int64), np.zeros(len(sensors), np.uint32)
-        is_held = sources >= 0
-        counts[is_held], entries[is_held] = (
-            self._sample.counts[sources[is_held]],
-            self._label_entries[sources[is_held]],
+        counts, strata = (
+            _take_rows(self._sample.counts, sources),
+            _take_rows(self._sample.label_strata, sources),
         )
-        self._sample = SampleCounts(counts, state.sensor_districts[sensors], stage.select_sensors(sensors))
-        self._sensors, self._label_entries = sensors, entries
+        self._sample = SampleCounts(
+            counts, state.sensor_districts[sensors], stage.select_sensors(sensors), strata
+        )
+        self._sensors, self._label_entries = sensors, _take_rows(self._label_entries, sources)
         self._rows = {sensor: row for row, sensor in enumerate(sensors.tolist())}
         self._queue = {
             sensor: None for sensor in self._rows if sensor in self._queue or sensor not in held_rows
@@ -179,8 +191,9 @@ class StageMonitor:
         record = Record(self._reports.records.get_row(sensor))
         journals = [date_journal(journal, calendar, now_s) for journal in record.list_journals()]
         deployed = record.find_previous_scores(self._numbers[0])
-        counts = count_paired_clips(journals, self._labels.read_rows(sensor), deployed, self._numbers[1])
-        self._sample.counts[self._rows[sensor]], self._comparison = counts, None
+        labels, row = self._labels.read_rows(sensor), self._rows[sensor]
+        self._sample.counts[row] = count_paired_clips(journals, labels, deployed, self._numbers[1])
+        self._sample.label_strata[row], self._comparison = find_label_strata(labels, now_s), None
         del self._queue[sensor]
 
     def _assess_stage(self) -> Assessment | None:
