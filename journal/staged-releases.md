@@ -28,25 +28,34 @@ Each got the limit at which it stops 3% of the opposed releases that are 0.5 to 
 
 | Estimator | Stopped |
 |---|---|
-| mean | 0% |
-| mean, clipped to 25 points | 2% |
-| mean, clipped to 10 points | 30% |
-| signs | 36% |
-| winsorized mean | 11% |
-| **trimmed mean** | 41% |
-| trimmed mean of soft scores | 50% |
+| by label: mean | 0% |
+| by label: mean, clipped to 25 points | 2% |
+| by label: mean, clipped to 10 points | 30% |
+| by label: signs | 36% |
+| by label: winsorized mean | 11% |
+| by label: trimmed mean | 41% |
+| by label: trimmed mean of soft scores | 50% |
+| by sensor: trimmed mean | 76% |
+| **by sensor: trimmed mean, leak holders apart** | 81% |
+| by sensor: the same of soft scores | 83% |
 
-The first guess was a clipped mean. It fails, because real differences are concentrated: most sensors have none, and a few lose most of their leak clips. For the same reason every estimator misses many
-regressions. The worse versions had one material's leaks hidden, which harms little more than the share of sensors that must be trimmed. The soft score gains somewhat, but needs each release's scale of scores,
-and each clip's score, which a report lacks. Not tried: using the scores of a district's other sensors to confirm those that lost accuracy.
+The first guess was a clipped mean. It fails, because real differences have long tails: half of the sensors have none, and a few lose most of their clips.
+
+We then built the trimmed mean of each label, and blamed its misses on losses at few sites. That was wrong: the quantiles showed that a third to a half of the sensors had lost something. The trim was paid twice, since
+different sensors are worst in each label, and a shift of the threshold looked like a loss in one label and was trimmed as a gain in the other. One value per sensor has neither fault. With 400 sampled of 800 sensors, 66% of the
+releases 5 points worse and 94% of the better ones passed before (seed 3031), and 17% and 99% after (seed 3032). Soft scores add little, and need each clip's score, which a report lacks.
+
+- **The labels decide a sensor's pool, not its reports.** Otherwise all liars could join the smaller pool, or invent clips for labels whose clips honest sensors have deleted.
+- **The 60% turnout must last for one sleep.** With the stage's age alone, the first sensors to return from an outage decided.
+- **Rejected: no verdict from a pool that a tenth of the fleet could own.** With labels at 2% of the sensors, accuracy would never count, even without an attacker.
 
 A loss that is spread over the sensors is found reliably. These are the shares stopped of 300 scripted releases (`tests/field/scripted_scores.py`, seeds 0 to 299), with a third of the sensors at a leak:
 
 | Labelled sensors in the sample | 5 points worse, vouched | Equal, opposed | 1 better, opposed |
 |---|---|---|---|
-| 50 | 50%, and 28% undecided | 7% | 1% |
-| 100 | 82%, and 8% undecided | 12% | 2% |
+| 50 | 50%, and 28% undecided | 6% | 1% |
+| 100 | 81%, and 8% undecided | 12% | 2% |
 | 200 | 95% | 21% | 1% |
-| 600 | 100% | 26% | 0% |
+| 600 | 100% | 25% | 0% |
 
 Trimming halves the loss, to 2.7 points, and opposing liars move an equal release by 1.1, hence the limit of 1.5. Where the two errors compete, it prefers to keep the deployed release.

@@ -91,11 +91,11 @@ def test_new_labels_start_one_schedule_and_the_next_waits_for_the_stage():
     cluster = IdleCluster()
     cluster.run_command(commands.Configure(retrain_labelled_sensors=2, stages="always"))
     cluster.import_labels((0, -9, -5, LabelValue.LEAK), (0, -4, -1, LabelValue.NO_LEAK))
-    assert not cluster.list_reasons() and cluster.get_note() == "for new labels, at 1 of 2 sensors"
+    assert not cluster.list_reasons() and cluster.get_note() == "for new labels at 2 sensors (1 so far)"
     cluster.import_labels((1, -9, -1, LabelValue.NO_LEAK))
-    assert cluster.list_reasons() == ["for new labels, at 2 of 2 sensors"]
+    assert cluster.list_reasons() == ["for new labels at 2 sensors (2 so far)"]
     cluster.complete_schedule()
-    assert cluster.get_note() == "for new labels, at 0 of 2 sensors"
+    assert cluster.get_note() == "for new labels at 2 sensors (0 so far)"
     cluster.import_labels((1, -20, -15, LabelValue.LEAK), (2, -9, -1, LabelValue.NO_LEAK))
     assert len(cluster.list_reasons()) == 1 and cluster.get_note().endswith("waits for the staged release")
     cluster.run_command(commands.ApproveRelease(cluster.state.releases.staged_release.number))

@@ -15,7 +15,9 @@ from maskvote.cloud.field.tables import POLICY_PART, AlarmPolicy, get_alarm_poli
 from maskvote.cloud.state import commands, stages
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.cloud.state.stages import StageSize, list_sampled_sensors
+from maskvote.errors import InputError
 from maskvote.field.nights import AlarmRule, AlarmState
+from maskvote.field.stage_comparison import has_turnout
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.registry import create_fleet
 from maskvote.protocol.stages import Stage
@@ -209,6 +211,34 @@ def test_restore_takes_the_staged_release_from_its_sample_until_an_approval(lose
     renumbered = cluster.state.releases.staged_release
     assert renumbered.publication == staged.publication
     cluster.wait_for_sensors(renumbered.number)
+
+
+def test_release_that_was_deployed_after_the_backup_keeps_its_row_through_a_second_stage():
+    cluster = StagedCluster()
+    number = cluster.stage_release()
+    backup = cluster.take_backup()
+    with pytest.raises(InputError, match=f"is not staged; version {number} is"):
+        cluster.run_command(commands.ApproveRelease(cluster.first.number))
+    for command in (commands.ApproveRelease(number), build_restore_command(number, backup)):
+        cluster.run_command(command)
+    assert cluster.get_details(number).release.status == "replaced"
+    cluster.run_command(commands.ApproveRelease(number))
+    assert cluster.list_events(number)[-1] == "deployed"
+    row = cluster.get_details(cluster.state.releases.staged_release.number).release
+    assert (row.status, row.source, row.approver) == ("staged", "restore", "admin")
+
+
+def test_first_sensors_to_return_from_an_outage_do_not_decide_alone():
+    cluster = StagedCluster()
+    number = cluster.stage_release()
+    sample, sleep_s = cluster.wait_for_sample().tolist(), cluster.state.cohort.plan.max_sleep_s
+    cluster.scheduler.run_for(3 * sleep_s)
+    for index in sample[: round(0.85 * len(sample))]:
+        cluster._score_nights(index)
+    cluster.wait_for(lambda: has_turnout(cluster.leader.field.stages.get_comparison()))
+    start_s = cluster.scheduler.now_s
+    cluster.wait_for(lambda: cluster.state.release.number == number)
+    assert cluster.scheduler.now_s - start_s >= sleep_s - 0.1
 
 
 def test_restore_of_a_backup_without_a_release_takes_the_staged_one_from_its_sample():

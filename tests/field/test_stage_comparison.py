@@ -124,3 +124,20 @@ def test_gateways_of_a_dominant_district_cannot_force_or_block_a_verdict(gain, e
     changes = sample.counts[:, :2, 2] - sample.counts[:, :2, 1]
     sample.counts[is_dominant & ((changes[:, 1] - changes[:, 0]) * gain >= 0)] = 0
     assert get_decision(sample, has_settled=True) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the trim removes most of a loss at few sites (known-issues.md)")
+def test_loss_at_few_sites_stops_a_stage():
+    """5 points are lost at a third of the leak sites, which are 11% of the sensors and so not all liars."""
+    decisions = []
+    for seed in range(20):
+        scores = ScriptedScores(200, seed)
+        deployed = scores.draw_release(100)
+        staged, harmed = deployed.copy(), np.flatnonzero(scores.has_leak)[:22]
+        staged[harmed] = np.random.default_rng(seed).binomial(CLIPS_PER_NIGHT, 0.7, staged[harmed].shape)
+        decisions.append(
+            get_decision(
+                build_sample(scores, scores.add_lies(deployed, False), scores.add_lies(staged, True))
+            )
+        )
+    assert decisions.count("stop") >= 19

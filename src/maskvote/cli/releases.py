@@ -57,7 +57,8 @@ def run_show_command(
         return
     _print_summary(details)
     if (gate := details.gate) is not None:
-        print(f"\nGate, on {gate.leak_clip_count:,} leak and {gate.no_leak_clip_count:,} no_leak clips:")
+        clips = f"{gate.leak_clip_count:,} leak and {gate.no_leak_clip_count:,} no_leak clips"
+        print(f"\nGate, on {clips}, with each threshold fitted to the trusted clips:")
         print_structs(type(gate.masks[0]), gate.masks, False, False)
     if (field := details.field) is not None:
         _print_comparison(field)
@@ -87,6 +88,8 @@ def _print_summary(details: "ReleaseDetails") -> None:
         "Source": _describe_source(row),
         "Approver": row.approver or "none",
         "Mask": row.mask_sha256,
+        "Accuracy": row.trusted_accuracy
+        and f"{row.trusted_accuracy}% of the held-out clips, at its threshold",
         "Finding": details.gate_finding,
     }
     if (inputs := details.inputs) is not None:
@@ -94,7 +97,8 @@ def _print_summary(details: "ReleaseDetails") -> None:
         lines |= {
             "Version": f"{inputs.version_number}, step {inputs.step}, mask {inputs.version_mask_sha256}",
             "Trusted": f"{inputs.trusted_clip_count:,} clips, SHA-256 {inputs.trusted_sha256}",
-            "Sensors": f"{inputs.sensor_count:,} active; {inputs.labelled_sensor_count:,} with labels",
+            "Sensors": f"{inputs.sensor_count:,} active; "
+            f"{inputs.labelled_sensor_count:,} with imported labels",
             "Log": f"computed from the state at entry {inputs.entry_index}",
             "Baseline": baseline,
         }

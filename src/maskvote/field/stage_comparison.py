@@ -155,11 +155,15 @@ def compare_releases(sample: SampleCounts) -> FieldComparison:
     )
 
 
+def has_turnout(comparison: FieldComparison, share: float = MIN_TURNOUT) -> bool:
+    return comparison.paired_count >= share * comparison.sample_size
+
+
 def assess_stage(comparison: FieldComparison, is_last: bool, has_settled: bool) -> Assessment:
     """`has_settled`: every reachable sensor of the sample has had the time to report."""
     accuracy, alarms = comparison.accuracy_change, comparison.alarm_change
     turnout = f"{comparison.paired_count:,} of {comparison.sample_size:,} sampled sensors have reported"
-    if comparison.paired_count < (MIN_TURNOUT if has_settled else FULL_TURNOUT) * comparison.sample_size:
+    if not has_turnout(comparison, MIN_TURNOUT if has_settled else FULL_TURNOUT):
         return Assessment(None, turnout)
     # (description, worsening in points, its standard error, its limit)
     findings = [

@@ -70,6 +70,7 @@ class _History:
         self.items: dict[int, ReleaseDetails] = {}
         self._rollbacks: dict[int, CommandRecord] = {}  # by the version that each created
         self._deployed_number = 0
+        self._served_numbers: set[int] = set()  # to any sensor; their rows never move to another number
 
     def add_record(self, record: EntryRecord) -> None:
         command = record.command
@@ -107,8 +108,9 @@ class _History:
         if command is not None and is_approval:
             judged_number = int(str(command.arguments["version"]))
         # A candidate whose number is no longer available is deployed under a new one.
-        if (item := self.items.pop(judged_number, None)) is None:
-            source = "stage_stop" if record.stage_verdict else "adoption"
+        is_repeated = judged_number != number and judged_number in self._served_numbers
+        if is_repeated or (item := self.items.pop(judged_number, None)) is None:
+            source = "restore" if is_repeated else "stage_stop" if record.stage_verdict else "adoption"
             row = ReleaseRow(number, record.time_s, "replaced", source, mask_hash)
             item = self._copy_original(row, command)
         event = _describe_event(record.time_s, "deployed" if record.release else "staged", command)
@@ -123,6 +125,7 @@ class _History:
             note="",
         )
         self.items[number] = replace(item, release=row, events=[*item.events, event])
+        self._served_numbers.add(number)
         if record.release is not None:
             self._deployed_number = number
 
@@ -144,6 +147,8 @@ class _History:
 
     def set_status(self, number: int, status: ReleaseStatus, note: str = "") -> None:
         if (item := self.items.get(number)) is not None:  # Its entry may be damaged on every node.
+            if status == "unapproved" and item.release.status == "replaced":  # A backup has it as staged.
+                status = "replaced"
             self.items[number] = replace(item, release=replace(item.release, status=status, note=note))
 
 

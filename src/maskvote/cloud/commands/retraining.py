@@ -156,7 +156,7 @@ class Retrainer:
         if limit := policy.retrain_labelled_sensors:
             count = int(np.count_nonzero(self._field.deriver.labels.get_latest_entries() > start.entry_index))
             triggers.append(
-                Trigger("labels", count >= limit, f"for new labels, at {count:,} of {limit:,} sensors")
+                Trigger("labels", count >= limit, f"for new labels at {limit:,} sensors ({count:,} so far)")
             )
         if policy.retrains_on_drift and start.cause == "drift" and age_s < DRIFT_BACKOFF_S:
             triggers.append(

@@ -207,7 +207,8 @@ def approve_release(state: ClusterState, version_number: int) -> Parts:
     candidate, staged = state.releases.unapproved, state.releases.staged
     if staged is not None and staged.stage.release_number == version_number:
         return {"releases": state.releases.deploy_candidate(staged.candidate, state.log.next_index)}
-    candidate = candidate or (staged.candidate if staged else None)
+    if candidate is None and staged is not None:
+        raise InputError(f"version {version_number} is not staged; version {staged.stage.release_number} is")
     if candidate is None or candidate.release.number != version_number:
         waiting = "no version" if candidate is None else f"version {candidate.release.number}"
         raise InputError(f"version {version_number} does not wait for approval; {waiting} does")

@@ -28,6 +28,7 @@ from maskvote.field.stage_comparison import (
     SampleCounts,
     assess_stage,
     compare_releases,
+    has_turnout,
 )
 from maskvote.protocol.stages import FieldComparison, StageVerdict, compute_ranks
 from maskvote.runtime.host import Host
@@ -88,6 +89,7 @@ class StageMonitor:
         )
         self._queue: dict[int, None] = {}  # an ordered set of sensors
         self._comparison: FieldComparison | None = None
+        self._turnout_start: tuple[int, float] | None = None  # a stage's entry, and when it had MIN_TURNOUT
         self._is_proposing = False
         reports.records.add_listener(self._queue_sensor)
 
@@ -201,7 +203,18 @@ class StageMonitor:
         if staged is None or comparison is None:
             return None
         is_last = staged.stage_number >= count_stages(self._state.fleet)
-        return assess_stage(comparison, is_last, self._has_lasted(SETTLING_SLEEP_COUNT))
+        return assess_stage(comparison, is_last, self._has_settled(staged.entry_index, comparison))
+
+    def _has_settled(self, entry_index: int, comparison: FieldComparison) -> bool:
+        """The stage's age alone would not do, since it may have passed in an outage."""
+        now_s = self._host.duration_clock.get_time_s()
+        if not has_turnout(comparison):
+            self._turnout_start = None
+            return False
+        if self._turnout_start is None or self._turnout_start[0] != entry_index:
+            self._turnout_start = entry_index, now_s
+        has_slept = now_s - self._turnout_start[1] >= self._state.cohort.plan.max_sleep_s
+        return has_slept and self._has_lasted(SETTLING_SLEEP_COUNT)
 
     def _propose_verdict(self) -> None:
         assessment, comparison, log = self._assess_stage(), self.get_comparison(), self._state.log
