@@ -40,15 +40,16 @@ def test_each_candidate_is_listed_with_its_status_and_approver(gate):  # noqa: F
     gate.note = "trusted accuracy fell"
     withheld = retrain_model(cluster)
     gate.note, gate.approval_reason = "", "too few clips"
-    approved = retrain_model(cluster)
+    superseded, approved = retrain_model(cluster), retrain_model(cluster)
     assert list_rows(cluster) == [
         (first, "deployed", "training", "", None),
         (withheld, "withheld", "training", "", None),
+        (superseded, "superseded", "training", "", None),
         (approved, "unapproved", "training", "", None),
     ]
     cluster.run_command(commands.ApproveRelease(approved))
     cluster.run_command(commands.RollBack(first))
-    assert list_rows(cluster)[2:] == [
+    assert list_rows(cluster)[3:] == [
         (approved, "replaced", "training", "admin", None),
         (approved + 1, "deployed", "rollback", "admin", first),
     ]

@@ -159,6 +159,7 @@ def test_stage_without_reports_tells_the_operator_and_holds_the_next_release_unt
     cluster.scheduler.run_for(TIMEOUT_SLEEP_COUNT * cluster.state.cohort.plan.max_sleep_s + 2)
     status = build_status(cluster.leader)
     assert (status.health, build_gauges(status)["is_released"]) == ("degraded", False)
+    assert status.progress.release_note.endswith(f"version {cluster.state.version.number} waits for it")
     assert "`maskvote approve`" in status.reason and status.progress.staged_version == number
     assert set(np.flatnonzero(cluster.list_held_numbers() != cluster.first.number)) == set(sample)
     assert cluster.state.release_jobs and not any(

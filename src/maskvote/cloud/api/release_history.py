@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from maskvote.cloud.api.queries import RowFilter, scan_records
 from maskvote.cloud.field.stage_monitor import StageMonitor
+from maskvote.cloud.rounds.releaser import APPROVAL_NOTE
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.errors import InputError
 from maskvote.model.mask import compute_mask_hash
@@ -15,7 +16,7 @@ from maskvote.protocol.releases import Release
 from maskvote.protocol.stages import FieldComparison, StageVerdict
 from maskvote.release.figures import GateFigures
 
-ReleaseStatus = Literal["deployed", "replaced", "staged", "stopped", "unapproved", "withheld"]
+ReleaseStatus = Literal["deployed", "replaced", "staged", "stopped", "unapproved", "superseded", "withheld"]
 _STAGE_EVENTS = {"widen": "widened", "deploy": "passed", "stop": "stopped", None: "ended"}
 
 
@@ -89,6 +90,8 @@ class _History:
         row = ReleaseRow(
             gate.version_number, time_s, "withheld", "training", gate.mask_sha256, accuracy, note=gate.note
         )
+        if gate.note.startswith(APPROVAL_NOTE):  # Only the latest candidate still waits.
+            row = replace(row, status="superseded", note="")
         event = ReleaseEvent(time_s, "computed", reason=gate.finding)
         self.items[row.number] = ReleaseDetails(row, gate.figures, gate.finding, gate.inputs, [event])
 

@@ -117,6 +117,7 @@ class StageMonitor:
         return (
             f"version {number} {state} stage {staged.stage_number} of {stage_count}: {assessment.reason}; "
             f"`maskvote approve {number}` deploys it, and `maskvote rollback {deployed.number}` stops it"
+            + "".join(f"; version {job.version_number} waits for it" for job in self._state.release_jobs)
         )
 
     def add_comparison(self, change: Change) -> Change:
