@@ -112,3 +112,19 @@ def test_record_keeps_the_scores_of_the_two_highest_releases_in_any_order(releas
     ((stored, previous),) = record.find_previous_scores(5).items()
     assert (stored.release, stored.batch.score_bin, previous.score_bin) == (8, 108, 105)
     assert record.list_journals()[0].batches == [stored] and not record.find_previous_scores(3)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("first_key", [(0, True), (1, False)], ids=["rotated_key", "sealed_after_upgrade"])
+@pytest.mark.parametrize("first_release", [5, 8, 9])
+def test_a_batch_that_is_reported_again_under_another_key_counts_once(order, first_key, first_release):
+    """The later key's scores win, since a thief of the earlier one can claim any release."""
+    arrivals = [
+        (create_report(0, score_bin=200, release=first_release), START_S, None, *first_key),
+        (create_report(0, score_bin=90, release=8), START_S + 600, None, 1, True),
+    ]
+    record = Record(encode_arrivals(arrivals[::order]))
+    (stored,) = record.list_journals()[0].batches
+    assert (stored.release, stored.received_s, stored.batch.score_bin) == (8, START_S, 90)
+    expected = {stored: arrivals[0][0].batches[0]} if first_release < 8 else {}
+    assert record.find_previous_scores(first_release) == expected
