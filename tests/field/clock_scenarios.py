@@ -210,6 +210,19 @@ def generate_separate_clocks():
     yield Scenario("repeats_one_date", "QQQQLLLLL", RIGHT, lambda hour: -24 * (30 + hour // 24))
     for seed in (*range(12), 5028):
         yield from build_random_steps(random.Random(seed))
+    yield from map(build_simultaneous_steps, map(random.Random, range(6)))
+
+
+def build_simultaneous_steps(rng):
+    """Both clocks step twice at the same hours, by whole days, so that file times can repeat."""
+    days = [rng.choice([0, rng.choice([-7300, -30, -5, -3, -2, -1, 1, 2, 3, 5, 30, 365])]) for _ in range(6)]
+    steps = 24 * rng.randrange(2, 9), 24 * rng.randrange(12, 20)
+    errors = [
+        lambda hour, days=part: 24 * days[sum(hour >= other for other in steps)]
+        for part in (days[:3], days[3:])[: rng.randint(1, 2)]
+    ]
+    nights = ("Q" * rng.randrange(2, 12) + "L" * 10).ljust(24, "Q")
+    return Scenario("steps_of_both_clocks", nights, *errors, clip_hours=(2, 3), is_silent=False)
 
 
 def build_random_steps(rng):
