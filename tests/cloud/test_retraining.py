@@ -102,6 +102,22 @@ def test_new_labels_start_one_schedule_and_the_next_waits_for_the_stage():
     assert len(cluster.list_reasons()) == 2
 
 
+@pytest.mark.parametrize("is_configured_first", [False, True])
+def test_a_later_release_resets_no_trigger_before_the_first_retrain(is_configured_first):
+    """An upgraded cluster has stored no `retrain` either, and its running schedule ends with a release."""
+    cluster, configure = AlarmCluster(3, 3), commands.Configure(retrain_labelled_sensors=2)
+    for command in [configure] * is_configured_first + [commands.RollBack(0)]:
+        cluster.run_command(command)
+    cluster.wait_for(lambda: cluster.state.release is not None)
+    if not is_configured_first:
+        cluster.run_command(configure)
+    cluster.import_labels((0, -9, -5, LabelValue.LEAK))
+    number = cluster.state.release.number
+    cluster.run_command(commands.RollBack(0))
+    cluster.wait_for(lambda: cluster.state.release.number > number)
+    assert build_status(cluster.leader).progress.retraining_note == "for new labels at 2 sensors (1 so far)"
+
+
 def test_drift_of_the_fleet_starts_a_schedule_and_no_second_one_within_the_backoff(gate):  # noqa: F811
     cluster = IdleCluster(20)
     cluster.run_command(commands.Configure(retrains_on_drift=True))

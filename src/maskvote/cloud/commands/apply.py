@@ -13,7 +13,7 @@ from maskvote.cloud.commands import nodes as nodes_commands
 from maskvote.cloud.commands import training as training_commands
 from maskvote.cloud.commands.label_import import import_labels
 from maskvote.cloud.commands.restore import restore_training
-from maskvote.cloud.commands.retraining import SCHEDULE_START_PART, ScheduleStart
+from maskvote.cloud.commands.retraining import build_start_parts
 from maskvote.cloud.field.tables import configure_alarms
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
@@ -103,8 +103,7 @@ def build_command_change(
             state, learning, now_s, fleet, parameters=parameters, topology=topology, has_release=has_release
         ).parts
         parts = {**version_parts, **parts, "learning": version_parts["learning"]}
-    if isinstance(request.command, commands.Retrain):
-        parts[SCHEDULE_START_PART] = ScheduleStart(state.log.next_index, now_s)
+    parts |= build_start_parts(state, request.command, now_s)
     parts[OPERATIONS_PART] = Operations(
         _update_operators(operations.operators, operator, request.command),
         operations.command_indexes | {request.command_id: state.log.next_index},

@@ -18,6 +18,7 @@ from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.field.tables import get_calendar
 from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.rounds.proposer import Proposer
+from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.state.release_policy import get_release_policy
@@ -51,16 +52,35 @@ class Trigger(NamedTuple):
 
 
 def get_schedule_start(state: ClusterState) -> ScheduleStart:
-    """Before the first `retrain` that has stored it, the deployed release or the genesis stands in."""
+    """Until a command has stored it, the first release or the genesis stands in."""
     if state.log.has_part(SCHEDULE_START_PART):
         return state.read_part(SCHEDULE_START_PART, ScheduleStart)
+    return state.compute_cached(
+        "first_schedule_start",
+        ["releases"],
+        lambda: _read_start(state, min(state.releases.entry_indexes.values(), default=0)),
+    )
 
-    def read_entry() -> ScheduleStart:
-        index = 0 if state.release is None else state.releases.entry_indexes.get(state.release.number, 0)
-        data = state.log.get_intact_record(index)
-        return ScheduleStart(index, state.version.deadline_s if data is None else decode_record(data).time_s)
 
-    return state.compute_cached("first_schedule_start", ["releases"], read_entry)
+def build_start_parts(state: ClusterState, command: commands.Command, now_s: float) -> dict[str, object]:
+    """Without a stored `retrain`, as after an upgrade, a new trigger counts from the deployed release."""
+    if isinstance(command, commands.Retrain):
+        return {SCHEDULE_START_PART: ScheduleStart(state.log.next_index, now_s)}
+    sets_trigger = isinstance(command, commands.Configure) and (
+        command.retrain_interval_days or command.retrain_labelled_sensors
+    )
+    if not sets_trigger or state.release is None or state.log.has_part(SCHEDULE_START_PART):
+        return {}
+    return {
+        SCHEDULE_START_PART: _read_start(state, state.releases.entry_indexes.get(state.release.number, 0))
+    }
+
+
+def _read_start(state: ClusterState, entry_index: int) -> ScheduleStart:
+    data = state.log.get_intact_record(entry_index)
+    return ScheduleStart(
+        entry_index, state.version.deadline_s if data is None else decode_record(data).time_s
+    )
 
 
 def find_blocker(state: ClusterState) -> str:
