@@ -13,7 +13,7 @@ def test_worse_release_stops_at_its_first_stage_and_a_better_one_is_deployed_alt
         assert [row["event"] for row in worse["events"]] == ["computed", "staged", "stopped"]
         number = worse["release"]["number"]
         assert (
-            sum(sensor.release == number for sensor in fleet.sensors) <= worse["field"]["sample_size"] < 250
+            sum(sensor.release == number for sensor in fleet.sensors) <= worse["field"]["sample_size"] < 220
         )
         assert "ROBUST CHANGE" in cluster.run("releases", "show", number)
         assert f"version {number} is stopped: labelled accuracy" in cluster.run("status")
