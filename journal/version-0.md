@@ -60,3 +60,35 @@ It alone alarmed on 34% of the pumps and 60% of the traffic. We now synthesize 5
 
 We had read `field`'s generator before we wrote these sounds, so its gain is optimistic; that of `hydrophone` is not. Twice the steps gained 0.3 for twice the time. A material share of 0.4 cost 0.5, and gained 1 to 4 where a material is uncovered.
 The harnesses of the rule's and the release's unit tests pretrain without street sounds, because their limits hold for one particular network: with another, seven of them missed by small amounts, in changing combinations.
+
+## What street sounds cost with complete labels
+
+`scenarios/radio/standard.toml` and the demo trailed 0.3.0 by 0.1 to 1.2 points on all six seeds that we first compared (911 to 913, 3031 to 3033), and by 0.8 on average. The limit is 0.2.
+We suspected the fleet's threshold and the release's combs. One change at a time, in process, as means of `builtin` on seeds 1 to 7:
+
+| | Version 0 | Version 4 | Last version | Release |
+|---|---|---|---|---|
+| 0.3.0 | 89.8 | 92.0 | 93.5 | 93.3 |
+| **Now** | 90.2 | 91.0 | 93.2 | 93.0 |
+| The release at the trusted clips' threshold; at the best one | | | | 93.0; 93.1 |
+| The release without combs | | | | 92.9 |
+| No street sounds | 90.6 | 91.9 | 93.4 | 93.3 |
+| A share of 0.25, not 0.5 | 90.5 | 91.7 | 93.3 | |
+| Only in the first half of the steps; the second | 90.6; 90.5 | 91.7; 91.3 | 93.3; 93.3 | |
+| Not while rounding | 90.1 | 91.0 | 93.1 | |
+| The earlier interference on 90% of the other clips; on half of all | 90.2; 90.3 | 91.1; 91.4 | 93.2; 93.2 | |
+| Twice the steps | 90.8 | 91.5 | 93.4 | |
+
+So street sounds are the cause, and they cost `builtin` about two rounds. Then 24 new pairs of real runs, with 0.3.0 / now, on seeds 3041 to 3043, and for `builtin` also 3051 to 3053 and 3061 to 3063:
+
+| Family | Version 4 | Release | Radio s: mean | Worst sensor |
+|---|---|---|---|---|
+| `builtin` | 92.4 / 91.6 | 93.55 / 93.51 | 3.3 / 3.4 | 6.7 / 6.5 |
+| `independent_a` | 93.4 / 93.4 | 94.37 / 94.28 | 3.4 / 3.5 | 6.4 / 6.5 |
+| `independent_b` | 91.8 / 91.7 | 92.42 / 92.47 | 3.4 / 3.5 | 6.7 / 6.5 |
+| `independent_c` | 90.3 / 90.5 | 91.36 / 91.44 | 3.4 / 3.5 | 6.7 / 6.5 |
+| `field` | 91.2 / 92.0 | 93.10 / 93.23 | 3.3 / **5.9** | 8.5 / **13.3** |
+| `hydrophone` | 93.3 / 94.4 | 95.11 / 95.21 | 3.4 / **5.9** | 7.5 / **11.5** |
+
+The first six seeds overstated the loss: over all 15 pairs `builtin` loses 0.35, and no other family loses 0.1. `field` and `hydrophone` learn faster with street sounds, and the bounds for few labels rest on them, so we changed nothing.
+The share of 0.25 is the next thing to try, with the suites for few labels and backdoors. Those two families' radio time has another cause: few of their sensors have heard a leak, so the plan adds [review rounds](review-rounds.md).
