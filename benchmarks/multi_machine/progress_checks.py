@@ -55,7 +55,7 @@ def list_change_waits_s(record):
         )
         names = ("revoked", "labels", "sensor_districts", "cohort_size")
         is_changed = not all(np.array_equal(getattr(previous, name), getattr(state, name)) for name in names)
-        is_changed |= entry.round is None and previous.has_teacher != state.has_teacher
+        is_changed |= entry.round is None and bool(entry.teacher or previous.has_teacher != state.has_teacher)
         if entry.round is not None or time_s >= end_s:
             may_wait = is_changed and previous.cohort_size < len(record.sensor_districts)
             end_s = time_s + may_wait * (record.get_longest_sleep_s(period_s) + next_period_s)
