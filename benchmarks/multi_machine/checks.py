@@ -156,6 +156,7 @@ CHECKS = {
     "P9": [command_checks.check_downloads_are_intact, command_checks.check_damaged_rows_are_repaired],
     "P10": [
         delivery_checks.check_releases_follow_commands,
+        delivery_checks.check_stages_follow_verdicts,
         delivery_checks.check_wakes_deliver_releases,
         delivery_checks.check_broadcasts_deliver_releases,
         delivery_checks.check_sensors_hold_last_release,
@@ -230,6 +231,9 @@ def summarize_run(record):
         "reads": Counter(event["view"] for _, event in record.list_events("operator", "node_read")),
         "reads_failed": len(record.list_events("operator", "node_read_failed")),
         "releases": len(record.get_release_entries()),
+        "stage_verdicts": Counter(
+            entry.stage_verdict.decision or "command" for entry in record.entries if entry.stage_verdict
+        ),
         "releases_accepted": len(record.tables["releases"]),
         "releases_from_broadcasts": len(record.list_events("sensors", "broadcast_received")),
         "max_duty_cycle": max(radio_checks.measure_duty_cycles(record).values(), default=None),

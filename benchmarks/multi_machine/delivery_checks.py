@@ -15,13 +15,15 @@ SLEEP_ROUNDING_FACTOR = 1.01
 LINK_TIMEOUT_S, MAX_STALE_PERIODS = 10, 2
 MAX_WITHHOLDING_PERIODS = 8  # by a lying gateway
 MAX_ALARM_WAKE_COUNT = 2
+MAX_SAMPLE_SHARE = 0.6  # A stage takes half of each stratum, and a label import can add sensors to it.
 MAX_WAKE_S = 2.0  # from its start to its fetch, with retries
 
 
 def check_releases_are_committed(record):
     prefixes = {
-        number: int.from_bytes(compute_specified_release_hash(entry.release)[:8], "little")
-        for number, entry in record.get_release_entries().items()
+        release.number: int.from_bytes(compute_specified_release_hash(release)[:8], "little")
+        for entry in record.entries
+        for release in filter(None, (entry.staged_release, entry.release))
     }
     held, violations = {}, []
     for sensor, number, prefix in record.tables["releases"].tolist():
@@ -49,6 +51,10 @@ def check_releases_follow_commands(record):
             target = deployed.get(entry.command.arguments["version"])
             if target is not None and not (release and release.publication == target.publication):
                 violations.append(f"the rollback to release {target.number} deployed another mask")
+        if (staged := entry.staged_release) is not None:
+            deployed[staged.number] = staged
+            if state.settings.get("requires_approval") and entry.command is None:
+                violations.append(f"release {staged.number} was staged without approval")
         if release is None:
             continue
         deployed[release.number] = release
@@ -57,10 +63,34 @@ def check_releases_follow_commands(record):
         if release.number <= highest:
             violations.append(f"release {release.number} follows release {highest}")
         highest, is_ordered = release.number, entry.command or release.number == state.rollback_number
-        if state.settings.get("requires_approval") and not is_ordered:
+        if state.settings.get("requires_approval") and not (is_ordered or entry.stage_verdict):
             violations.append(f"release {release.number} was deployed without approval")
     if states[-1].release_number < states[-1].rollback_number:
         violations.append(f"the rollback that published version {states[-1].rollback_number} has no release")
+    return violations
+
+
+def check_stages_follow_verdicts(record):
+    """Only a sample of the fleet gets a release before its deployment. A verdict deploys the right mask."""
+    rows, staged, deployed, violations = record.tables["contacts"], {}, None, []
+    times_s = record.list_commit_times_s()
+    deployed_s = {
+        e.release.number: time_s for e, time_s in zip(record.entries, times_s, strict=True) if e.release
+    }
+    for entry in record.entries:
+        if (release := entry.staged_release) is not None:
+            staged[release.number] = release
+            is_early = rows["time_s"] < deployed_s.get(release.number, np.inf) - MAX_WAKE_S
+            count = len(np.unique(rows["sensor"][is_early & (rows["version"] == release.number)]))
+            if count > MAX_SAMPLE_SHARE * len(record.sensor_districts):
+                violations.append(f"{count} sensors got release {release.number} before its deployment")
+        if (verdict := entry.stage_verdict) is not None and verdict.decision in ("deploy", "stop"):
+            expected = staged.get(verdict.release_number) if verdict.decision == "deploy" else deployed
+            if not (entry.release and expected and entry.release.publication == expected.publication):
+                violations.append(
+                    f"the verdict {verdict.decision} on {verdict.release_number} has another mask"
+                )
+        deployed = entry.release or deployed
     return violations
 
 

@@ -14,14 +14,17 @@ from maskvote.atomic_files import write_file
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 
 MAX_ALARM_EVENT_COUNT = 6
-QUIET_BIN, LEAK_BIN = 100, 255
+QUIET_BIN, SUSPECT_BIN, LEAK_BIN = 100, 135, 255
+NOISY_STEP_STRIDE = (
+    3  # The releases of these steps find the other sensors' clip suspect, which stops a stage.
+)
 
 
 def create_batch(day, score_bin):
     time_s = day * DAY_S + DAY_S // 12
     stamps = UNKNOWN_STAMP, UNKNOWN_STAMP
     return Batch(
-        BatchSource.IMPORT_WITH_ALARMS, *stamps, 1, time_s, time_s, score_bin, int(score_bin == LEAK_BIN)
+        BatchSource.IMPORT_WITH_ALARMS, *stamps, 1, time_s, time_s, score_bin, int(score_bin > QUIET_BIN)
     )
 
 
@@ -65,7 +68,12 @@ class FieldLoad:
         for day in range(journal.next_number, len(score_bins)):
             journal.add_batch(create_batch(first_day + day, score_bins[day]), release)
         if (last := journal.entries[-1]).release != release:
-            journal.rescore_batch(journal.next_number - 1, last.batch, release)
+            batch = last.batch
+            if sensor % FIELD_SENSOR_STRIDE and agent.release is not None:
+                is_noisy = agent.release.publication.step % NOISY_STEP_STRIDE == 0
+                score_bin = SUSPECT_BIN if is_noisy else QUIET_BIN
+                batch = create_batch(batch.declared_start_s // DAY_S, score_bin)
+            journal.rescore_batch(journal.next_number - 1, batch, release)
             agent.reporter.resend_batches(journal.next_number - 1)
 
     def record_receipt(self, sensor_index, gateway_index, first_number, batch_count, is_saved, **_):

@@ -264,7 +264,11 @@ class OperatorClient:
             self._commit_command(commands.RollBack(number))
 
     def _approve_release(self):
-        if self._progress is not None and (number := self._progress.unapproved_version) is not None:
+        """Half of the approvals of a staged release are omitted, so that stages also get their verdicts."""
+        if (progress := self._progress) is None:
+            return
+        staged_number = random.choice([None, progress.staged_version])
+        if (number := progress.unapproved_version or staged_number) is not None:
             self._commit_command(commands.ApproveRelease(number))
 
     def _configure_cluster(self):

@@ -7,6 +7,7 @@ from benchmarks.multi_machine.node_probes import compute_roster_digest
 from benchmarks.multi_machine.review_checks import compute_specified_teacher_hash
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.review_messages import Teacher, compute_teacher_hash
+from maskvote.protocol.stages import StageVerdict
 from maskvote.training.plan_radio import RadioSettings
 from tests.benchmarks import test_multi_machine_checks as base
 from tests.benchmarks.test_multi_machine_checks import (
@@ -24,8 +25,13 @@ from tests.benchmarks.test_multi_machine_checks import (
 )
 
 TEACHER = Teacher(1, base.VERSIONS[1].publication)
+STAGED, RENUMBERED = (
+    replace(base.RELEASE, number=3, publication=TEACHER.publication),
+    replace(base.RELEASE, number=4),
+)
 SCORE_BINS = [100] * 12 + [255] * 3
 ALL_BATCHES, STORED_BATCHES = [[0, "ab", range(15)]], [[0, "ab", *pair] for pair in enumerate(SCORE_BINS)]
+REQUIRE_APPROVAL = CommandRecord("configure-1", "admin", "configure", {"requires_approval": True})
 LISTED_LEAK = [0, "sensor-0-1", "open"]
 
 
@@ -100,6 +106,16 @@ def revoke_sensor(sensor):
     return mutate
 
 
+def end_stage(decision, release):
+    """Release 3 is staged with the mask of version 1, and the verdict deploys `release`."""
+    verdict = StageVerdict(3, decision, "", None)
+    entries = (
+        base.create_entry(30, 2, staged_release=STAGED),
+        base.create_entry(31, 2, stage_verdict=verdict, release=release),
+    )
+    return lambda record: record.entries.extend(entries)
+
+
 OMIT_LEAK = add_events("operator", create_alarm_read(52))
 FAIL_READ = add_events("operator", create_alarm_read(52) | {"kind": "node_read_failed", "reason": "503"})
 LOSE_LOADED_BATCH = set_event("batches_loaded", rows=[[0, "ab", range(14)]])
@@ -137,6 +153,15 @@ MUTATIONS = [
         "check_broadcasts_deliver_releases",
         combine_mutations(WITHHOLD_RELEASE, ANNOUNCE_WINDOWS, add_rows("contacts", (0, 70, 0))),
     ),
+    (
+        "check_releases_follow_commands",
+        combine_mutations(
+            set_entry(2, staged_release=STAGED),
+            set_entry(1, command=REQUIRE_APPROVAL),
+            set_entry(4, release=None),
+        ),
+    ),
+    ("check_stages_follow_verdicts", end_stage("stop", STAGED)),
     ("check_radio_budget", add_rows("listening", (0, 3700, 0.1))),
     ("check_duty_cycles", set_event("transmitted", size_bytes=1000)),
     (
@@ -193,6 +218,18 @@ EXCUSES = [
         add_events(
             "gateway-1", base.create_held_event(2, 59), create_event("leaderless_reply", 60, sensor_index=0)
         ),
+    ),
+    (
+        "check_stages_follow_verdicts",
+        add_rows("contacts", (0, 70, 3), (1, 70, 3), (2, 70, 3)),
+        end_stage("stop", RENUMBERED),
+        combine_mutations(end_stage("stop", RENUMBERED), add_rows("contacts", (3, 70, 3))),
+    ),
+    (
+        "check_stages_follow_verdicts",
+        combine_mutations(),
+        end_stage("deploy", STAGED),
+        end_stage("deploy", RENUMBERED),
     ),
     ("check_progress", STALL, add_pause(40, "gateway-2", 5), add_pause(40, "gateway-3", 5)),
     ("check_progress", STALL, add_pause(40, "cloud-1", 5), add_pause(40, "cloud-2", 5)),
