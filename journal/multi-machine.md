@@ -26,6 +26,7 @@ A killed process keeps the page cache, and one machine has neither a backhaul no
 2. Does a restore after the loss of all cloud disks keep the release and the alarms that followed the backup? The last run of 0.2.0 lacked a release and three alarms.
 3. What is the commit latency of 200,000 sensors and 400 gateways over a backhaul with a round trip of 100 ms?
 4. With 4,000 gateways on cores of their own and that round trip, is the commit's p99 at most 2 s, and 5 s with the leader killed, and do all reconnect in 30 s?
+5. Added after the first run, whose alarms waited for a gateway's backlog: do they still, under the same faults, now that they overtake it?
 
 ## Latency
 

@@ -1,25 +1,59 @@
-"""A new report of a leak, behind a backlog such as that after the loss of all cloud disks."""
+"""Reports that can start or end an alarm overtake a backlog, such as that after the loss of a cloud disk."""
 
 import pytest
 
 from maskvote.protocol.keys import get_gateway_name
-from tests.reports.report_harness import ReportCluster, create_report
+from tests.reports.report_harness import ReportCluster, create_report, restart_machines
 
 ONE_WAY_DELAY_S, TIMEOUT_S = 0.15, 15
+BACKLOG_COUNT, BACKLOG_TIMEOUT_S = 300, 200
+QUIET_BIN, LOUD_BIN = 100, 255
 
 
-@pytest.mark.parametrize(
-    "backlog_count",
-    [
-        0,
-        pytest.param(300, marks=pytest.mark.xfail(strict=True, reason="uploads are in the order of arrival")),
-    ],
-)
-def test_leak_overtakes_a_backlog(backlog_count):
+def create_backlog(score_bin=QUIET_BIN):
+    """Sensor 2 has the backlog, on a line that needs about a minute for it."""
     cluster = ReportCluster()
     cluster.backhaul.extra_delays_s[get_gateway_name(0)] = ONE_WAY_DELAY_S
-    for number in range(backlog_count):
-        cluster.submit_report(create_report(number), sensor=2)
-    cluster.submit_report(create_report(0, batch_count=3, score_bin=255))
+    for number in range(BACKLOG_COUNT):
+        cluster.submit_report(create_report(number, score_bin=score_bin), sensor=2)
+    return cluster
+
+
+def submit_nights(cluster, score_bins):
+    for number, score_bin in enumerate(score_bins):
+        cluster.submit_report(create_report(number, score_bin=score_bin))
+
+
+@pytest.mark.parametrize("backlog_bin", [QUIET_BIN, LOUD_BIN])
+@pytest.mark.parametrize("quiet_count", [0, 2])
+def test_leak_and_its_end_overtake_a_backlog_with_the_earlier_nights(backlog_bin, quiet_count):
+    cluster = create_backlog(backlog_bin)
+    submit_nights(cluster, [QUIET_BIN, *[LOUD_BIN] * 3, *[QUIET_BIN] * quiet_count])
+    cluster.wait_for_numbers(range(4 + quiet_count), timeout_s=TIMEOUT_S)
+    assert len(cluster.list_numbers(0, sensor=2)) < BACKLOG_COUNT
+    cluster.wait_for_numbers(range(BACKLOG_COUNT), sensor=2, timeout_s=BACKLOG_TIMEOUT_S)
+
+
+def test_leak_overtakes_a_backlog_after_a_restart_of_its_gateway():
+    cluster = create_backlog()
+    submit_nights(cluster, [LOUD_BIN] * 3)
+    restart_machines(cluster.gateways[0])
+    cluster.wait_for_numbers(range(3), timeout_s=TIMEOUT_S)
+
+
+def test_two_loud_nights_wait_for_the_backlog():
+    cluster = create_backlog()
+    submit_nights(cluster, [LOUD_BIN] * 2)
     cluster.scheduler.run_for(TIMEOUT_S)
-    assert cluster.list_numbers(0) == [0, 1, 2]
+    assert cluster.list_numbers(0) == []
+
+
+def test_cloud_node_that_returns_gets_a_forwarded_leak_before_the_backlog():
+    cluster = create_backlog()
+    cluster.clouds[2].kill()
+    submit_nights(cluster, [LOUD_BIN] * 3)
+    cluster.wait_for_numbers(range(3), timeout_s=TIMEOUT_S)
+    for cloud in cluster.clouds[:2]:
+        cloud.kill()
+    cluster.clouds[2].boot()
+    cluster.wait_for_numbers(range(3), timeout_s=TIMEOUT_S)

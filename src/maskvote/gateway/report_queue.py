@@ -1,13 +1,14 @@
 """The durable queue of the sensors' reports, which each cloud node reads from a cursor of its own."""
 
 from array import array
+from bisect import bisect_left
 from dataclasses import dataclass, field
 
 import msgspec
 
 from maskvote.protocol.label_pages import compute_batch_checksum
 from maskvote.protocol.report_backhaul import MAX_UPLOAD_REPORT_COUNT, ForwardedReport, QueueCursor
-from maskvote.protocol.reports import Receipt, Report, decode_report
+from maskvote.protocol.reports import URGENT_BATCH_COUNT, Receipt, Report, decode_report, is_suspect
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.scrubbing import record_damage
@@ -18,6 +19,7 @@ RETENTION_S = 16 * 86400
 MAX_SENSOR_REPORT_COUNT = 512  # 16 days of a sensor that reports at each of 32 daily wakes
 MAX_BOOT_COUNT, BOOT_ID_SIZE_BYTES = 32, 8
 SCAN_KEY_COUNT = 1024
+SUSPECT_BIT_COUNT = 2 * URGENT_BATCH_COUNT  # so that the quiet batches which end an alarm are urgent too
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):
@@ -36,6 +38,7 @@ class _Row(msgspec.Struct, frozen=True, array_like=True):
     first_number: int = 0
     end_number: int = 0
     boot: int = 0
+    suspect_bits: int = 0  # of _SensorState
 
 
 _decode_row = msgspec.msgpack.Decoder(_Row).decode
@@ -43,7 +46,10 @@ _decode_row = msgspec.msgpack.Decoder(_Row).decode
 
 @dataclass(slots=True)
 class _SensorState:
-    """The sensor's latest journal. Receipts name the `gap` until the sensor has gone back to it."""
+    """The sensor's latest journal. Receipts name the `gap` until the sensor has gone back to it.
+
+    Bit i of `suspect_bits` says whether the i-th latest batch is suspect.
+    """
 
     sequences: "array[int]" = field(default_factory=lambda: array("q"))
     journal_id: bytes = b""
@@ -51,6 +57,15 @@ class _SensorState:
     boot: int = 0
     last_first_number: int = 0
     gap: range = range(0)
+    suspect_bits: int = 0
+
+    def compute_suspect_bits(self, report: Report) -> int:
+        """Return `suspect_bits` after the new batches of `report`."""
+        is_same = report.journal_id == self.journal_id
+        bits, next_number = (self.suspect_bits, self.next_number) if is_same else (0, 0)
+        for batch in report.batches[max(0, next_number - report.first_number) :]:
+            bits = (2 * bits + is_suspect(batch)) % 2**SUSPECT_BIT_COUNT
+        return bits
 
     def add_row(self, sequence: int, row: _Row) -> None:
         self.sequences.append(sequence)
@@ -60,7 +75,7 @@ class _SensorState:
             self.gap = range(self.gap.start if self.gap else self.next_number, row.first_number)
         elif row.first_number < self.last_first_number:
             self.gap = range(0)
-        self.last_first_number = row.first_number
+        self.last_first_number, self.suspect_bits = row.first_number, row.suspect_bits
         self.next_number, self.boot = max(self.next_number, row.end_number), max(self.boot, row.boot)
 
 
@@ -84,6 +99,15 @@ class ReportQueue:
         """Return that of the sensor's latest report, or nothing."""
         return self._sensors[sensor].journal_id if sensor in self._sensors else b""
 
+    def is_urgent(self, sensor: int) -> bool:
+        """Whether the sensor's latest batches can start an alarm, or end one."""
+        return (
+            sensor in self._sensors and self._sensors[sensor].suspect_bits.bit_count() >= URGENT_BATCH_COUNT
+        )
+
+    def list_urgent_sensors(self) -> list[int]:
+        return list(filter(self.is_urgent, self._sensors))
+
     def add_report(self, forwarded: ForwardedReport, report: Report, now_s: int) -> Receipt | None:
         """Return None if the sensor has filled its quota with reports that the cloud lacks."""
         state = self._sensors.setdefault(forwarded.sensor, _SensorState())
@@ -94,10 +118,9 @@ class ReportQueue:
                 if state.sequences[0] >= self._get_stored_sequence(2):
                     return None
                 self._delete_row(state.sequences[0], forwarded.sensor)
-            end_number = report.first_number + len(report.batches)
-            self._append_row(
-                _Row(forwarded, now_s, report.journal_id, report.first_number, end_number, report.stamp.boot)
-            )
+            numbers = report.first_number, report.first_number + len(report.batches)
+            bits = state.compute_suspect_bits(report)
+            self._append_row(_Row(forwarded, now_s, report.journal_id, *numbers, report.stamp.boot, bits))
         is_forwarded = len(state.sequences) == 1 or state.sequences[-2] < self._get_stored_sequence(1)
         gap = report.first_number - state.gap.start if state.gap else 0
         return Receipt(gap, is_forwarded and not gap, is_conflict)
@@ -116,16 +139,46 @@ class ReportQueue:
                 return min(cursor.sequence, self.end_sequence, *later)
         return None
 
-    def read_reports(self, start: int, size_bytes: int) -> tuple[list[ForwardedReport], int]:
-        """Return about `size_bytes` of reports from `start` on, and the sequence number after them."""
+    def read_reports(
+        self, start: int, size_bytes: int, urgent_cursors: dict[int, int] | None = None
+    ) -> tuple[list[ForwardedReport], int]:
+        """Return about `size_bytes` of reports from `start` on, and the sequence number after them.
+
+        If a backlog remains, up to half of them are later reports of the sensors in `urgent_cursors`, which
+        are read again in their turn. A cursor is that sensor's next sequence number; this advances it.
+        """
+        reports, stop = self._read_range(start, size_bytes, MAX_UPLOAD_REPORT_COUNT)
+        if not urgent_cursors or stop == self.end_sequence:
+            return reports, stop
+        urgent = self._take_urgent_reports(start, size_bytes // 2, urgent_cursors)
+        size_bytes -= min(size_bytes // 2, sum(len(report.data) for report in urgent))
+        reports, stop = self._read_range(start, size_bytes, MAX_UPLOAD_REPORT_COUNT - len(urgent))
+        return urgent + reports, stop
+
+    def _read_range(self, start: int, size_bytes: int, max_count: int) -> tuple[list[ForwardedReport], int]:
         start, reports = max(start, self._first_sequence), list[ForwardedReport]()
-        stop = min(start + MAX_UPLOAD_REPORT_COUNT, self.end_sequence)
+        stop = min(start + max_count, self.end_sequence)
         for sequence, row in self._read_rows(start, stop):
             if size_bytes <= 0:
                 return reports, sequence
             reports.append(row.report)
             size_bytes -= len(row.report.data)
         return reports, stop
+
+    def _take_urgent_reports(
+        self, start: int, size_bytes: int, cursors: dict[int, int]
+    ) -> list[ForwardedReport]:
+        """Each sensor's are in order, since an alarm needs the earlier nights. The sensors take turns."""
+        reports = list[ForwardedReport]()
+        while cursors and size_bytes > 0 and len(reports) < MAX_UPLOAD_REPORT_COUNT // 2:
+            sequences = self._sensors[sensor := next(iter(cursors))].sequences
+            index = bisect_left(sequences, max(start, cursors.pop(sensor)))
+            for sequence in sequences[index : index + 1]:
+                cursors[sensor] = sequence + 1
+                for _, row in self._read_rows(sequence, sequence + 1):
+                    reports.append(row.report)
+                    size_bytes -= len(row.report.data)
+        return reports
 
     def delete_expired_reports(self, now_s: int) -> None:
         """Delete the oldest reports that two cloud nodes have, and that are RETENTION_S old."""

@@ -52,7 +52,7 @@ class ReportRelay:
             else:
                 sections[Section.RECEIPT] = encode_receipt(receipt)
                 for uploader in self._uploaders.values():
-                    uploader.schedule_upload()
+                    uploader.add_report(sensor)
         if not request.is_query:
             self.contacts.record_fetch(sensor, request.held_release, request.label_cursor)
             if (device := request.sections.get(RequestSection.DEVICE)) is not None:

@@ -1,4 +1,7 @@
-"""Sends the queued reports and the changed contacts to one cloud node, one upload at a time."""
+"""Sends the queued reports and the changed contacts to one cloud node, one upload at a time.
+
+Reports go in the order of arrival. Those that can start or end an alarm also overtake a backlog.
+"""
 
 from maskvote.gateway.contacts import ContactLog
 from maskvote.gateway.report_queue import ReportQueue
@@ -23,10 +26,16 @@ class ReportUploader:
         self._host, self._cloud, self._queue, self._contacts = host, cloud, queue, contacts
         self._attempt: int | None = None  # None without a request
         self._sequence = 0  # of the next report to send
+        self._urgent_cursors: dict[int, int] = {}  # by sensor, as in ReportQueue.read_reports
         self._unsent_contacts = dict.fromkeys(contacts.rows, True)  # by sensor: whether its device row is too
         self._sent_contacts: dict[int, bool] | None = None  # None unless an upload awaits its receipt
         self._sent_s, self._sent_bytes, self._is_slow = 0.0, 0, True
         self._timer: Timer | None = None
+
+    def add_report(self, sensor: int) -> None:
+        if self._queue.is_urgent(sensor):
+            self._urgent_cursors.setdefault(sensor, 0)
+        self.schedule_upload()
 
     def add_contact(self, sensor: int, is_device_changed: bool) -> None:
         self._unsent_contacts[sensor] = is_device_changed or self._unsent_contacts.get(sensor, False)
@@ -43,6 +52,7 @@ class ReportUploader:
             self._unsent_contacts = dict.fromkeys(self._contacts.rows, True)
         self.stop_uploads()
         self._attempt = request.attempt
+        self._urgent_cursors = dict.fromkeys(self._queue.list_urgent_sensors(), 0)
         self._sequence = self._queue.stored_sequences[self._cloud] = sequence or 0
         self.schedule_upload()
 
@@ -69,7 +79,9 @@ class ReportUploader:
         if self._attempt is None:
             return
         size_bytes = SLOW_UPLOAD_SIZE_BYTES if self._is_slow else FAST_UPLOAD_SIZE_BYTES
-        reports, self._sequence = self._queue.read_reports(self._sequence, size_bytes)
+        reports, self._sequence = self._queue.read_reports(self._sequence, size_bytes, self._urgent_cursors)
+        if self._sequence == self._queue.end_sequence:
+            self._urgent_cursors.clear()
         self._sent_s, self._sent_bytes = (
             self._host.clock.get_time_s(),
             sum(len(report.data) for report in reports),

@@ -21,6 +21,7 @@ MAX_FILE_TIME_S = 2**32 - SPAN_UNIT_S
 NO_SCORE_BIN = 0
 NO_OUTCOMES = (0, 0, 0, 0)
 THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
+URGENT_BATCH_COUNT = 3  # This many suspect batches can start an alarm.
 
 
 class Stamp(NamedTuple):
@@ -95,6 +96,10 @@ class Receipt(NamedTuple):
     gap: int = 0
     is_saved: bool = False
     is_conflict: bool = False
+
+
+def is_suspect(batch: Batch) -> bool:
+    return batch.source != BatchSource.IMPORT and (batch.score_bin > THRESHOLD_BIN or batch.is_uncertain)
 
 
 def derive_report_key(sensor_secret: bytes) -> bytes:

@@ -16,14 +16,22 @@ from numpy.typing import NDArray
 
 from maskvote.model.sound_history import HISTORY_LENGTH
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.protocol.reports import MAX_FILE_TIME_S, UNKNOWN_STAMP, Batch, BatchSource, Stamp
+from maskvote.protocol.reports import (
+    MAX_FILE_TIME_S,
+    UNKNOWN_STAMP,
+    URGENT_BATCH_COUNT,
+    Batch,
+    BatchSource,
+    Stamp,
+    is_suspect,
+)
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import scan_intact_rows
 from maskvote.sensor import batching
 from maskvote.sensor.batching import Arrival
 from maskvote.sensor.journal import DAY_MINUTES, Journal
 from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, compute_row_key
-from maskvote.sensor.reporter import URGENT_BATCH_COUNT, Reporter, is_suspect
+from maskvote.sensor.reporter import Reporter
 from maskvote.sensor.stamp_files import IMPORT_STAMPS, compute_capture_age_s, read_stamp
 
 HISTORY_TABLE, VOTED_TIMES_KEY = "clip_history", 2**62  # above the key of any clip

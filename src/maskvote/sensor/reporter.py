@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from maskvote.protocol import reports
-from maskvote.protocol.reports import HeldToken, Report, Stamp
+from maskvote.protocol.reports import URGENT_BATCH_COUNT, HeldToken, Report, Stamp, is_suspect
 from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section, encode_fetch_request
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.journal import DAY_MINUTES, FIRST_STAMP, HOUR_MINUTES, Entry, Journal
@@ -19,7 +19,7 @@ COPY_INTERVAL_MINUTES = 40 * HOUR_MINUTES
 MAX_TOKEN_DELAY_MINUTES = 26 * HOUR_MINUTES  # until a token is repeated without a batch
 TOKEN_INTERVAL_MINUTES, MAX_TOKEN_INTERVAL_MINUTES = 3 * DAY_MINUTES, 7 * DAY_MINUTES
 # Batches are urgent if the last three are suspect, or three within this time.
-URGENT_BATCH_COUNT, URGENT_WINDOW_MINUTES = 3, 60 * HOUR_MINUTES
+URGENT_WINDOW_MINUTES = 60 * HOUR_MINUTES
 # A lying gateway can claim a gap or a conflict in every receipt.
 MAX_GAP_BATCH_COUNT, GAP_INTERVAL_MINUTES, CONFLICT_INTERVAL_MINUTES = 128, DAY_MINUTES, 30 * DAY_MINUTES
 
@@ -42,11 +42,6 @@ class _ReportRow(msgspec.Struct, array_like=True, gc=False):
     journal_id: bytes
     cursors: dict[int, _Cursor]
     conflict_due_minutes: int = 0
-
-
-def is_suspect(batch: reports.Batch) -> bool:
-    is_loud = batch.score_bin > reports.THRESHOLD_BIN
-    return batch.source != reports.BatchSource.IMPORT and (is_loud or batch.is_uncertain)
 
 
 class Reporter:
