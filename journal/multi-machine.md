@@ -28,6 +28,57 @@ A killed process keeps the page cache, and one machine has neither a backhaul no
 4. With 4,000 gateways on cores of their own and that round trip, is the commit's p99 at most 2 s, and 5 s with the leader killed, and do all reconnect in 30 s?
 5. Added after the first run, whose alarms waited for a gateway's backlog: do they still, under the same faults, now that they overtake it?
 
+## Release 0.4: results
+
+The machines were AMD EPYC VMs. Their traffic passes through tunnels that use their own cores, their speeds can differ by a factor of 2, and their clocks differed by at most 0.07 s at the start.
+The round trip between gateways and cloud nodes was 100 ms, without loss, at an MTU of 60,000. Each figure is from one run.
+
+### Power loss and a restore
+
+Seed 3031 had 8,000 sensors in 42 districts of up to 2,616, a period of 4 s and a poll interval of 60 s. Three machines of 2 cores ran the cloud nodes, three more the gateways, and one of 6 the clients.
+In eight minutes they lost power 13 times, from one machine to all six, and once two cloud nodes for 40 s. The twelfth came a second after a restore. Before that restore, all cloud disks were wiped
+as soon as a release had followed the latest backup. Gateways also had random kills, pauses and disk faults.
+
+| | First run | Second run: alarms overtake a backlog; stages |
+|---|---|---|
+| Rounds; acknowledged votes; recorded receipts; commands | 67; 12,994; 15,413; 73 | 63; 11,877; 12,457; 79 |
+| Discarded by the restore | 26 entries, with a release and an enrollment | 29 entries, with a release, an enrollment and a revocation |
+| Logs, votes, commands, reads, rosters, and batches at each start | Kept | Kept |
+| Releases, labels, alarms and batches at the end | Kept | **Not shown:** see below |
+| Largest district, from a receipt to the cloud: p50; p90; max | 19; 149; 192 s | 2.1; 42; 239 s, without the batches that had not arrived |
+| Districts below 500 sensors: p50 | 0.6 s | 0.6 s |
+| Leaks missing from a read, 15 s after their receipt | **3,488** of 48,167 | **1,115** of 71,253 |
+| Alarm events later than two wakes; wakes without due labels | **148; 102** | **118; 84** |
+| Reads of `alarms` refused over 12 s after a node's start | **12** | **5** |
+
+So the answer to the first two questions is yes: nothing acknowledged was lost, and the case of 0.2.0 did not recur, though at a 25th of its size. A control of 600 sensors shared the first run's machines, with
+`PRAGMA synchronous=NORMAL` on its gateways and on one cloud node. It lost acknowledged batches at 14 starts, and 44 votes, so the power losses did drop unsynced writes.
+
+**The limits on delays were missed.** A gateway has one upload in flight, in the order of arrival. If a round trip takes 0.25 s, also because the cloud node is busy, it sends 640 bytes and pauses for up to 5 s.
+After the restore it sends its whole queue again. The run compresses time, since each release makes all sensors report within a minute. But 1,000,000 sensors have 16 days to send again, to both gateways: about 18 hours of
+each cloud node's CPU, at the 2.1 ms per report of [the store](report-store.md). New leaks would have waited behind that.
+
+Now a sensor with three suspect batches among its last six gets up to half of each upload, with its earlier reports. In the second run a gateway still forgot those sensors when it restarted, as all did right after the restore.
+They are now stored with each report; only a test covers that. The cost is that the rest of the backlog is slower. When the second run ended, 225 s after the restore, the largest district's gateways had not yet delivered about 145 acknowledged batches.
+The last release was then 60 s old, against a longest sleep of 65 s, so 163 sensors lacked it, and its deferral of the alarms had not ended. That run should have lasted longer; it neither shows a loss nor excludes one.
+
+Still open: labels, and the end of a release's deferral, wait for the backlog. Two designs are untried. The receipt could state the cloud node's queueing time, so that a busy node does not look like a slow line. A restore could keep the backup's cursors, so that gateways send only what followed it.
+
+In both runs the restored log began two ranges of indexes later, not one. In the first, `status` showed that an earlier attempt had been proposed and never committed; the client's timeout was 6 s.
+
+### Latency
+
+Seed 3032 had 200,000 sensors, 10% attackers, 400 gateways and a period of 12 s. The cloud nodes had 8, 4 and 4 cores, 25 ms apart. Four machines of 8 cores ran the gateways, 100 ms from each other, and two more the sensors.
+
+| Seconds until a gateway holds the version | Rounds | p50 | p99 |
+|---|---|---|---|
+| During the first contacts and reports | 6 | 0.68 | 1.04 |
+| Afterwards | 19 | 0.55 | 0.68 |
+| The leader is killed at the deadline | 3 | 0.73 | 0.78 |
+
+`benchmarks/many_gateways --hosts` ran 4,000 gateways on four machines of 8 cores, and the three cloud nodes on a fifth. Its times include 50 ms for the result's way back.
+Thirteen rounds had a p99 of 1.22 to 1.61 s, and no ballot. With the leader killed it was 2.23, 2.50 and 2.86 s. All gateways reconnected in 14.1, 10.8 and 25.7 s, with two ballots each. All three limits are met, and no goal.
+
 ## Latency
 
 The first full-size run, at 3172514, gave these phases in rounds without a failure:

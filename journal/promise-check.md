@@ -6,6 +6,64 @@ The product, its simulator and `maskvote verify` were written together, so they 
 kill processes, which keeps the page cache: they cannot show that a write was synced. This check starts from the documented promises alone:
 `benchmarks/multi_machine/{checks,vote_checks}.py` share nothing with the checks of `verify`.
 
+## Release 0.4: reports, broadcasts, reviews, stages, P12 and P13
+
+The checker had stopped working: its sensors read a private field that label pages had removed, and the event loop only logged the exception. Such an exception now ends the worker.
+
+### What is promised
+
+The brief promises P1 to P5: durable rounds, committed and increasing versions, one count per vote, the 60% rule, and accuracy under attack. It also requires the radio budget (P6) and no skew from missed deadlines (P7).
+The documents add P8 to P13, the durability of labels, reports and revocations, commits that resume, unique nonces, and a safe stop on a full disk. The tables further down have the older checks. These are new:
+
+| Promise | Workload | Check | Planted in the deterministic simulation |
+|---|---|---|---|
+| Reports | Each tenth sensor's batches and receipts | At each start, an intact disk has what it acknowledged or synced. "Saved" follows a cloud node's sync. In the end all cloud nodes have each batch once, as sent | An unforwarded report is confirmed; no backlog is sent |
+| P12 | Leaks start and end; a gateway confirms and drops reports; each node is read directly | A node lists a leak 15 s after an honest gateway that it reaches took it, and none that no sensor heard. It answers without a quorum | No alarm is derived |
+| P13 | A duty cycle of 10%, and a flood of hellos | Metered at the socket: any hour, and any time from a start | A limiter that boots with credit |
+| Broadcasts: P2, P6, P10 | Real sockets, losses and altered frames | Only committed releases. Listening counts as airtime. The windows or the next wake deliver | An unverified broadcast |
+| Review rounds | 70% of the sensors lack labels | Only committed teachers. A round has the latest one, and so have its votes | New: a forged teacher; a repeated tally in a review |
+| Stages | A third of the masks make the sensors' clips suspect | Only a sample gets a staged release. It needs any required approval. A verdict deploys the right mask | |
+| Deltas | Enrollments; revocations that last | With each version, a gateway's roster is the log's. A restore undoes no revocation | |
+| Closures: P11 | Acknowledge, assign, close as `unknown` | A current read has each alarm's status | |
+
+Each of the 45 checks has a planted violation in `tests/benchmarks/`. Each new exemption has a test of its cause, and of a similar one that must not count.
+
+### Five runs of 0.3.0 that all exited with 1
+
+Their records were not kept, so the causes come from their descriptions and the code.
+
+| Report | Cause | Change |
+|---|---|---|
+| Stalls of 8 to 10 s during a gateway's silent partition | **Product.** The standby was asked only after a quorum. If the turnout needed the silent primary's votes, the round waited for its session's timeout | An overdue quorum also asks the standbys |
+| An alarm 7 s late | Not established. Alarms no longer pass through the log | None |
+| A stall with low turnout | Check | Excused only after a fault, and if the sensors' own acknowledgments are below a third of the invitations |
+| Stalls while gateways were paused | The check counted their open sessions | It subtracts paused peers |
+| A wake without the release | The sensor was revoked | A wake during its revocation is not a delivery |
+| Wakes without labels | A gateway without a leader delivers only the release | Excused only for such a reply, from a gateway without a recent version |
+
+Two older checks changed for the new design. A rollback that ends or restarts a review may wait for sleeping sensors. An alarm's history may lack a leak whose batches reached the cloud after those of its end; the batches and the final state are still required.
+
+### Runs on one machine
+
+Each had 10% attackers, commands, alarms, kills, pauses, disk faults and partitions for about four minutes, at a period of 2 s. The first five repeat those of 0.3.0, with a poll interval of 16 or 30 s in the last four. The seeds do not fix the faults.
+
+| Seed | Sensors, gateways | Also | Faults | Acknowledged votes | Reports |
+|---|---|---|---|---|---|
+| 77101 | 600, 10 | Changes of the topology | 75 | 10,967 | None |
+| 77102 | 400, 10 | Full disks, compaction, new keys, restores | 79 | 10,090 | None |
+| 77103 | 1,000, 34 | Wrong clocks | 157 | 9,088 | None |
+| 77104 | 600, 10 | A lying gateway | 79 | 10,821 | None |
+| 77105 | 600, 15 | 128-byte datagrams | 127 | 9,939 | None |
+| 3034 | 600, 10 | 17 review rounds, enrollments, 32 receptions by broadcast, a flood; the busiest gateway sent for 4.4% of the time | 53 | 7,894 | The wait after a rollback in a review |
+
+These are not the first attempts. With a load of 150 on 32 cores, the runs of 77101, 77102 and 77104 had stalls of up to 14 s, and alarms and labels up to a minute late, so later ones ran at a higher priority. Those attempts showed a second product fault:
+a restarted cloud node waited for an instant in which no bucket differed from its peers', and listed no alarms while reports kept arriving. It now waits only for what they had announced.
+The next attempts ended with all alarms deferred, because the workload had no recent night from which to derive a rule. My first limit for a listing, 5 s, overlooked that uploads may pause for that long.
+The first two runs with stages, on busy cores, had late alarms again, and one stall of 9 s. A silent gateway may hold a pass without any vote for a session's timeout of 10 s, which exceeds the limit of four such periods.
+[Separate machines](multi-machine.md#release-04-results) showed why the alarms were late.
+
+Not covered: stamped clips and real nights, and so most of P12's "whatever the clocks say"; a whole hour of P13; closures with labels, reopening and the forwarder; the C sensor; unattended retraining; P5's accuracy and P7's skew; and broadcasts on separate machines.
+
 ## Partitions, wrong clocks and a changing topology
 
 The checker's model now follows added gateways, reassigned districts and moved sensors, whose agents restart with their new bundles. A node's process withholds the bytes of a cut link,
