@@ -133,3 +133,31 @@ With all processes on 2 shared cores, against a target of 2 s:
 | The dashboard's pages | 0.3 to 1.3 s | 1.7 s |
 | `sensors list` of one district; of all; of all as CSV | 1.6; **6.9; 11.9 s** | 1.9; 7.5; 12.8 s |
 | `labels import` | 5.3 s | 6.6 s |
+
+### Again, on contended cores
+
+Both benchmarks ran once more, with 60 gateways, on 4 cores that other programs also used (load average 40 to 80 on 32 cores). The limit of 2 s is missed. No run on an idle machine exists.
+
+| `field.scale`, five repetitions | Median | Worst |
+|---|---|---|
+| `alarms`, in any format; `evaluate`; `alarms --events` | 3.2 to 3.6; 3.8; 5.0 s | 8.1; 7.6; 7.7 s |
+| `alarms acknowledge`, `assign`, `close`, `reopen`; `sensors show`, `update` | 1.7 to 2.9 s | 4.9 s |
+| The dashboard's alarm, sensor and cluster pages | 1.5, 0.8, 2.6 s | 3.5 s |
+| `sensors list` of one district; of all; of all as CSV | 5.2; 8.8; 18.9 s | 8.1; 21.8; 36.5 s |
+
+| `operator_scale`, one run each, in seconds | 1,000 sensors | 1,000,000 |
+|---|---|---|
+| `/v1/backup`; `backup`; `restore --after-disk-loss` | 0.06; 2.8; 5.0 | 85; 60; 63 |
+| The first `labels import`, of 5,000 or 1,000,000 rows; `labels list --csv` | 1.1; 2.8 | 22; 21 |
+| `sensors rotate` of a hundredth; `sensors enroll` of one | 1.7; 1.1 | 10; 6.7 |
+| `sensors list --csv`, without locations | 0.8 | 6.9 |
+| The dashboard's pages, after a release | 0.1 to 0.2 | 2.6 to 3.9 |
+| `status`; `alarms`, after a release | 0.7; 0.7 | 3.1; 3.1 |
+
+Measured causes, and fixes that are designed but not built:
+
+| Cause | Fix |
+|---|---|
+| The complete `sensors list` costs its client 3.3 s of CPU, and 9.2 s as CSV, for 9 or 13 million Python cells | Send packed columns. Format each distinct value of the repetitive columns once, and join strings instead of calling `csv` |
+| A follower that derives alarms spent 551 of 681 profile samples in `_update_sensors`, 389 of them dating batches. Requests slow only the routine queue | Slow the urgent queue too while a request runs, or date in a worker process |
+| Every command costs about 0.5 s of CPU before it does any work, of which importing Typer and its Pydantic takes 0.2 s | None yet |
