@@ -50,6 +50,12 @@ def test_better_releases_pass_although_a_tenth_oppose_them():
     assert get_decision(create_sample(0, 1, False, 600), is_last=False) == "widen"
 
 
+@pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, "deploy")])
+def test_smallest_uniform_sample_decides_95_percent_of_the_last_stages_correctly(gain, expected):
+    decisions = [get_decision(create_sample(seed, gain, gain < 0, 200)) for seed in range(200)]
+    assert decisions.count(expected) >= 190
+
+
 def test_change_averages_the_trimmed_means_if_each_sensor_has_one_label():
     sample = create_sample(0, -5, True)
     changes = []
