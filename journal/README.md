@@ -95,6 +95,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [A large district on a 20 kbit/s backhaul](slow-backhaul.md)
 - [Relaying the leader's exchanges through the followers](relayed-fan-out.md)
 - [Thousands of gateways: nothing quadratic, and an overload that ends](many-gateways.md)
+- [Where the missed speed limits come from](missed-speed-limits.md)
 - [From the deadline to the new version](commit-path.md)
 - [Serving 200,000 sensors: latency and CPU](serving-performance.md)
 - [Server CPU per vote with small districts](gateway-cpu.md)

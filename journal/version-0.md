@@ -90,5 +90,6 @@ So street sounds are the cause, and they cost `builtin` about two rounds. Then 2
 | `field` | 91.2 / 92.0 | 93.10 / 93.23 | 3.3 / **5.9** | 8.5 / **13.3** |
 | `hydrophone` | 93.3 / 94.4 | 95.11 / 95.21 | 3.4 / **5.9** | 7.5 / **11.5** |
 
-The first six seeds overstated the loss: over all 15 pairs `builtin` loses 0.35, and no other family loses 0.1. `field` and `hydrophone` learn faster with street sounds, and the bounds for few labels rest on them, so we changed nothing.
+The first six seeds overstated the loss. A run does not depend on the core count, but a processor with AVX-512 gave two of them releases 0.6 higher, so single runs differ by that much.
+Over all 15 pairs `builtin` loses 0.35, and no other family loses 0.1. `field` and `hydrophone` learn faster with street sounds, and the bounds for few labels rest on them, so we changed nothing.
 The share of 0.25 is the next thing to try, with the suites for few labels and backdoors. Those two families' radio time has another cause: few of their sensors have heard a leak, so the plan adds [review rounds](review-rounds.md).
