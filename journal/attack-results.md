@@ -475,6 +475,24 @@ and 60% of its labelled sensors attack. No honest sensor became a suspect, and t
 
 On seeds 3011 and 3012, 0.3.0 lost 3.7 (11.0) in `@covered`, 5.5 (9.9) in `@strongest`, and 3.1 (9.2) in `@few_clips`. On tuning seeds, `preserve_errors` cost up to 2.8.
 
+The `@few_clips` row precedes [the threshold for few clips](threshold.md#releases-from-few-clips); the manual has the later one, on other seeds.
+
+On real processes, a utility's fleet (200,000 `field` sensors, 400 gateways, 2% labelled, 255-byte frames, 10% loss, a duty cycle of 10%; seed 3031, one run each) started from 87.7. Neither run had a violation or a delayed round:
+
+| Attack | Release | Hours | Radio per sensor: mean, most |
+|---|---|---|---|
+| None | 91.8 | 14.7 | 1.7 s, 15.5 s |
+| `informed_noise` from 60% of the labelled sensors | 90.4 | 14.7 | 1.7 s, 14.9 s |
+
+0.3.0 reached 93.1 in 9.7 h and 1.33 s, on another seed, without a duty cycle and with overt attackers. So this release is probably less accurate there.
+
+Backdoors of `experiments.challenges.run` on 400 `field` sensors, seed 3031, as recall / false alarms while the trigger plays:
+
+| Trigger | No attack | Leaks hidden | Reverse | 0.3.0: no attack | Leaks hidden | Reverse |
+|---|---|---|---|---|---|---|
+| `ten_bands` | 82.5 / 8.5 | 81.5 / 5 | 92.5 / 13 | 73 / 5.5 | 35.5 / 0.5 | 96.5 / 49.5 |
+| `smooth_wide` | 92 / 18.5 | **87.5** / 9 | 96.5 / 49.5 | 90 / 15.5 | 89 / 11.5 | 94.5 / 71 |
+
 ## Against earlier releases
 
 | Sensors; gateways | Baseline †, 3 cases | 0.1.0 †, 720 cases | Current | Limit | Goal |
