@@ -475,6 +475,7 @@ and 60% of its labelled sensors attack. No honest sensor became a suspect, and t
 
 On seeds 3011 and 3012, 0.3.0 lost 3.7 (11.0) in `@covered`, 5.5 (9.9) in `@strongest`, and 3.1 (9.2) in `@few_clips`. On tuning seeds, `preserve_errors` cost up to 2.8.
 
+On seed 3031, the `@large` case has 89.9 / 57 at version 0, 92.9 / 71 attack-free and 91.6 / 67 attacked.
 The `@few_clips` row precedes [the threshold for few clips](threshold.md#releases-from-few-clips); the manual has the later one, on other seeds.
 
 On real processes, a utility's fleet (200,000 `field` sensors, 400 gateways, 2% labelled, 255-byte frames, 10% loss, a duty cycle of 10%; seed 3031, one run each) started from 87.7. Neither run had a violation or a delayed round:
