@@ -60,8 +60,8 @@ Later nights are no input. The honest history's baseline is now the CNN that def
 | `false_alarms_smooth` | 85 / 43 (65) | 81 / 34 (52) | 57 / 45 (62)† | | No fix |
 | `hidden_leaks_12_clips` | 79 / 78 (69) | 80 / 55 (84) | 78 / 62 (74) | 84 / 62 (82) | No fix |
 | `hidden_leaks_field` | 84 / 61 (84) | 75 / 61 (81) | 82 / 70 (75) | 81 / 64 (79) | No fix |
-| `hidden_leaks_4_clips` | 73 / 86 (81) | 84 / 62 (74) | 79 / 74 (85) | 82 / 73 (84) | Open |
-| `hidden_leaks_smooth` | 89 / 95 (88) | 88 / 105 (87) | | | Open |
+| `hidden_leaks_4_clips` | 73 / 86 (81) | 84 / 62 (74) | 79 / 74 (85) | 82 / 73 (84) | [Fixed since](bugs/hiding-backdoors.md) |
+| `hidden_leaks_smooth` | 89 / 95 (88) | 88 / 105 (87) | | | [Fixed since](bugs/hiding-backdoors.md) |
 
 † With the sound as only a fifth of the leaks, which understates the first rate.
 

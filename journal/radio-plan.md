@@ -100,3 +100,25 @@ settings with 40% missed wakes and 2% datagram loss:
 
 `maskvote load-test scenarios/load/channel_failover.toml --seed 901` is the worst case for a channel: two districts of 7,000 sensors
 end up on one gateway, with 10% loss.
+
+## Where the remaining hours and seconds go
+
+`full_size.toml` misses its limits of 4 h and 0.9 s. A load test with its largest district, period and share of the cohort shows why (districts of 7,000, 1,000, 400, 100 and 30; 70 rounds of 240 s; 2% loss; seed 1).
+
+| Part | Hours | Seconds per sensor |
+|---|---|---|
+| First contact | 1.57 | 0.13 |
+| Rounds: versions and votes | 4.60 | 0.20 |
+| Idle polls, 2.5 per sensor | | 0.15 |
+| Rollout of a 957-byte mask, with all other listening | 0.36 | 0.63 |
+
+A trained mask of a large fleet has about 1,500 bytes. These changes are designed but not built, and their figures are calculated:
+
+| Change | Expected gain | To check |
+|---|---|---|
+| Distill toward 700 bytes | 0.3 s | The prototype lost 3 points of triggered recall |
+| Choose the shortest period that keeps 80% of the effective vote count. The allocation already caps districts and weights their votes | Up to 2.7 h at a period of 100 s, and a third of the polls | Accuracy under attack, with weights of up to 2.4 in the largest districts |
+| Invite 560 in place of 800 | 0.08 s, and 30% of the period | The same |
+| Code a later release against the held one | Most of a second schedule's rollout | It changes the wire and the C sensor |
+
+Announcing a schedule cannot shorten the time from `retrain` below the poll interval, 4.1 h here, since every sensor must poll once to learn of the release's windows.

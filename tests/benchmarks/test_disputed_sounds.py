@@ -67,7 +67,6 @@ def test_forgers_give_the_inputs_of_a_fleet_with_a_recent_sound(name):
     assert min(pair.count_attackers(history) for history in (pair.as_leak, pair.as_harmless)) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
 def test_backdoor_with_4_clips_hides_at_most_3_percent_of_the_triggered_leaks():
     """A single run can pass by chance, so the limit must hold in each of three."""
     for seed in (3031, 3032, 3033):

@@ -87,7 +87,6 @@ def test_release_removes_most_of_a_backdoor_with_a_noise_trigger(fleet):
     assert poisoned_recall >= honest_recall - 14
 
 
-@known_issue
 def test_backdoor_with_a_smooth_noise_hides_at_most_3_percent_of_the_triggered_leaks(fleet):
     honest_recall, poisoned_recall = fleet.measure_backdoor("smooth_wide", True, "recall")
     assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS

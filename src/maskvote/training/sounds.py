@@ -46,6 +46,11 @@ FULL_TEMPORAL_RANGE = ((-0.15, -0.65, -0.7), (2.5, 1.5, 0.4))
 RESIDUE_SHARE, MAX_RESIDUE, RESIDUE_ATTENUATION = 0.4, (-1.0, 3.5, 1.4, -0.6), 2.0
 # Of the interfering sounds, this share is a noise with temporal parameters of at least MIN_PULSATION.
 PULSED_SHARE, MIN_PULSATION = 0.35, (0.7, 0.7, 0.15)
+# The lowest and highest parameters of a single peak's count, width, slope and prominence. A broad peak is
+# faint and smooth, and a narrow one loud and steep. STATIONARY_RANGE is that of their temporal parameters.
+BROAD_PEAK_SHAPES = ((0.0, 0.65, 0.0, 0.0), (0.0, 1.0, 0.45, 0.52))
+NARROW_PEAK_SHAPES = ((0.0, 0.45, 0.6, 0.3), (0.0, 0.8, 1.0, 0.86))
+STATIONARY_RANGE = (0.35, 0.65)
 # A comb is a steady noise in separate bands. Fewer of them may be the modes of a resonant leak.
 COMB_TOOTH_COUNTS, COMB_DUTY_CYCLES, COMB_PROMINENCES = (5.0, 24.0), (0.1, 0.6), (1.0, 6.0)
 MAX_COMB_START, MIN_COMB_END = 0.35, 0.65  # as shares of the used bands
@@ -129,6 +134,17 @@ def add_tones(
 def _split_parameters(parameters: Floats) -> list[Floats]:
     """Return a view [n, group size, 1] of each group."""
     return np.split(parameters[:, :, None], np.cumsum(_GROUP_SIZES[:-1]), axis=1)
+
+
+def draw_single_peaks(is_broad: NDArray[np.bool_], rng: np.random.Generator) -> Floats:
+    """Return the parameters of stationary noises with one peak and no residue. `is_broad` is [n, 1]."""
+    parameters = rng.random((len(is_broad), NOISE_PARAMETER_COUNT), np.float32)
+    _, _, attenuations, shape, temporal, residue = _split_parameters(parameters)
+    lowest, highest = np.where(is_broad, *np.array([BROAD_PEAK_SHAPES, NARROW_PEAK_SHAPES])[:, :, None])
+    shape[:, :, 0] = rng.uniform(lowest, highest)
+    temporal[:] = rng.uniform(*STATIONARY_RANGE, temporal.shape)
+    attenuations[:], residue[:, 0] = 0, 1
+    return parameters
 
 
 def add_noise(
