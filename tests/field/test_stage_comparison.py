@@ -45,6 +45,14 @@ def test_worse_releases_stop_although_a_tenth_vouch_for_them():
     assert [get_decision(create_sample(seed, -5, True, 600), False) for seed in range(20)].count("stop") >= 19
 
 
+def test_liars_reverse_the_plain_means_of_a_worse_release_but_not_its_verdict():
+    sample = create_sample(0, -5, True, 600)
+    comparison = compare_releases(sample)
+    assert comparison.no_leak.staged_rate < comparison.no_leak.deployed_rate
+    assert comparison.leak.staged_rate > comparison.leak.deployed_rate
+    assert get_decision(sample) == "stop"
+
+
 def test_better_releases_pass_although_a_tenth_oppose_them():
     assert [get_decision(create_sample(seed, 1, False, 600)) for seed in range(20)].count("deploy") >= 19
     assert get_decision(create_sample(0, 1, False, 600), is_last=False) == "widen"
