@@ -19,6 +19,18 @@ On seed 931, the 254 cases of `@table @kinds` lose at most 1.0 points to sensors
 With 200,000 sensors, `relabel_material+target2+part+full_size` loses 0.1 of 94.0. In 40 backdoor runs on seeds 931 and 932, a release's triggered recall is 81.1, against 80.8 for 0.2.0;
 single runs differ by up to 22 points in either direction.
 
+## The worst cases of 0.3.0
+
+These are the points lost in the worst of the 254 cases, by the last version of 1,000 `builtin` sensors, with 0.3.0. [Few labels](../docs/reference/robustness.md#few-labels) lose more.
+
+    python -m benchmarks.attacks.sweep --results FILE --versions --seeds 1101 --cases @table @kinds
+
+| | 10% of the sensors attack | Two gateways attack |
+|---|---|---|
+| Accuracy (limit 3, goal 1) | 1.5 | 0.5 |
+| Recall: overall; on one pipe material | 3.1; 9.3 | 1.0; 3.2 |
+| Accuracy under independently written attacks | 2.5 | 0.7 |
+
 ## The rule of 0.2.0
 
 These are from f7f4f26, after the changes in [benefit-probe.md](benefit-probe.md). The later sections precede them.

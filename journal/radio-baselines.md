@@ -189,7 +189,7 @@ Seconds until the seeds' mean accuracy reaches their mean target:
 | Sign voting, attacked | 2.29 | 1.35 | never | 2.37 |
 | FedAvg with server Adam, unattacked | 1.17 | 1.19 | 1.11 | never |
 
-![Accuracy against radio time](../docs/images/radio-efficiency.png)
+![Accuracy against radio time](images/radio-efficiency.png)
 
 The baselines share maskvote's features, layout, pretraining, cohorts and headers. They train real-valued weights in a narrower network, with their own tuned
 width, cohort size and rates. Sign voting has up to four schedules, and FedAvg one. Their bytes are calculated, not metered.
