@@ -62,7 +62,20 @@ The next attempts ended with all alarms deferred, because the workload had no re
 The first two runs with stages, on busy cores, had late alarms again, and one stall of 9 s. A silent gateway may hold a pass without any vote for a session's timeout of 10 s, which exceeds the limit of four such periods.
 [Separate machines](multi-machine.md#release-04-results) showed why the alarms were late.
 
-Not covered: stamped clips and real nights, and so most of P12's "whatever the clocks say"; a whole hour of P13; closures with labels, reopening and the forwarder; the C sensor; unattended retraining; P5's accuracy and P7's skew; and broadcasts on separate machines.
+### The last record
+
+Four runs of `c43fedf6`, each the first attempt, kept all 45 checks. Each had 600 sensors, 10 gateways and staged releases, at a higher priority than the machine's other load.
+
+| Seed | Also | Faults | Rounds | Acknowledged votes | Due leak listings |
+|---|---|---|---|---|---|
+| 3041 | A lying gateway; wrong clocks on nodes and sensors; 5 stopped stages | 73 | 92 | 12,993 | 7,678 |
+| 3042 | 13 review rounds, enrollments, 18 receptions by broadcast, and a flood; the busiest gateway sent for 6.6% of the time | 53 | 71 | 7,884 | 6,678 |
+| 3043 | Full disks, compaction, maintenance and changes of the topology | 87 | 83 | 11,685 | 7,430 |
+| 3044 | No partitions; all cloud disks lost, and the restore discarded a release | 23 | 41 | 6,118 | 4,104 |
+
+They omit power loss, a backhaul's delay, sensors' disk faults, a second stage, the real radio budget, and districts large enough for the backlog that separate machines showed.
+
+No run covered stamped clips and real nights, and so most of P12's "whatever the clocks say"; a whole hour of P13; closures with labels, reopening and the forwarder; the C sensor; unattended retraining; P5's accuracy and P7's skew; and broadcasts on separate machines.
 
 ## Partitions, wrong clocks and a changing topology
 
