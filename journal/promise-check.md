@@ -18,7 +18,7 @@ The documents add P8 to P13, the durability of labels, reports and revocations, 
 | Promise | Workload | Check | Planted in the deterministic simulation |
 |---|---|---|---|
 | Reports | Each tenth sensor's batches and receipts | At each start, an intact disk has what it acknowledged or synced. "Saved" follows a cloud node's sync. In the end all cloud nodes have each batch once, as sent | An unforwarded report is confirmed; no backlog is sent |
-| P12 | Leaks start and end; a gateway confirms and drops reports; each node is read directly | A node lists a leak 15 s after an honest gateway that it reaches took it, and none that no sensor heard. It answers without a quorum | No alarm is derived |
+| P12 | Leaks start and end; a gateway confirms and drops reports; each node is read directly | A node lists a leak 10 s after an honest gateway that it reaches took it, and none that no sensor heard. It answers without a quorum | No alarm is derived |
 | P13 | A duty cycle of 10%, and a flood of hellos | Metered at the socket: any hour, and any time from a start | A limiter that boots with credit |
 | Broadcasts: P2, P6, P10 | Real sockets, losses and altered frames | Only committed releases. Listening counts as airtime. The windows or the next wake deliver | An unverified broadcast |
 | Review rounds | 70% of the sensors lack labels | Only committed teachers. A round has the latest one, and so have its votes | New: a forged teacher; a repeated tally in a review |
@@ -58,7 +58,7 @@ Each had 10% attackers, commands, alarms, kills, pauses, disk faults and partiti
 
 These are not the first attempts. With a load of 150 on 32 cores, the runs of 77101, 77102 and 77104 had stalls of up to 14 s, and alarms and labels up to a minute late, so later ones ran at a higher priority. Those attempts showed a second product fault:
 a restarted cloud node waited for an instant in which no bucket differed from its peers', and listed no alarms while reports kept arriving. It now waits only for what they had announced.
-The next attempts ended with all alarms deferred, because the workload had no recent night from which to derive a rule. My first limit for a listing, 5 s, overlooked that uploads may pause for that long.
+The next attempts ended with all alarms deferred, because the workload had no recent night from which to derive a rule. My first limit for a listing, 5 s, overlooked that uploads may pause for that long. The runs below were checked with 15 s. The limit is now the required 10 s, which the records of 3041 to 3044 also keep.
 The first two runs with stages, on busy cores, had late alarms again, and one stall of 9 s. A silent gateway may hold a pass without any vote for a session's timeout of 10 s, which exceeds the limit of four such periods.
 [Separate machines](multi-machine.md#release-04-results) showed why the alarms were late.
 

@@ -19,7 +19,7 @@ REPORT_TABLES = ("reports", "report_queue", "sensor_records")
 MAX_RECEIPT_DELAY_S = 2.0  # A disk may be lost while its receipt is on the way.
 # From a receipt, or from the start of its gateway's session with the cloud node. After a slow round trip,
 # each upload pauses for up to 5 s.
-MAX_LISTING_DELAY_S = 15.0
+MAX_LISTING_DELAY_S = 10.0
 
 
 def list_batches(rows):

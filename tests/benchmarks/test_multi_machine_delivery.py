@@ -74,7 +74,7 @@ def create_record():
         *(create_event("connectivity", time_s, **sample) for time_s in range(30, 58)),
         create_event("batches_stored", 99, rows=STORED_BATCHES),
     ]
-    record.events["operator"] += [create_alarm_read(44), create_alarm_read(50, LISTED_LEAK)]
+    record.events["operator"] += [create_alarm_read(39), create_alarm_read(50, LISTED_LEAK)]
     return record
 
 
@@ -175,6 +175,7 @@ MUTATIONS = [
     ("check_cloud_has_acknowledged_batches", set_event("batches_stored", rows=STORED_BATCHES * 2)),
     ("check_cloud_has_acknowledged_batches", set_event("batches_added", score_bins=[100] * 15)),
     ("check_leaks_are_listed", OMIT_LEAK),
+    ("check_leaks_are_listed", add_events("operator", create_alarm_read(41))),
     ("check_leaks_are_listed", add_events("operator", create_alarm_read(52, is_current=False))),
     ("check_leaks_are_listed", add_events("operator", create_alarm_read(24, LISTED_LEAK))),
     ("check_lone_nodes_answer_alarm_reads", FAIL_READ),
@@ -200,7 +201,7 @@ EXCUSES = [
         add_events("cloud-2", create_event("batches_synced", 80, rows=[[0, "ab", [*range(18), 19]]])),
     ),
     ("check_leaks_are_listed", OMIT_LEAK, set_samples(gateways=[1]), set_samples(gateways=[0, 1])),
-    ("check_leaks_are_listed", OMIT_LEAK, add_pause(36, "gateway-0", 2), add_pause(34, "gateway-0", 2)),
+    ("check_leaks_are_listed", OMIT_LEAK, add_pause(41, "gateway-0", 2), add_pause(39, "gateway-0", 2)),
     ("check_leaks_are_listed", OMIT_LEAK, base.START_LYING, add_fault(20, "gateway-0", "wipe_disk")),
     ("check_leaks_are_listed", OMIT_LEAK, set_samples(is_deferring=True), set_samples(is_caught_up=False)),
     (
