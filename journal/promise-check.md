@@ -359,3 +359,6 @@ None was a broken safety promise. Findings 6 and 7 broke the promise that commit
   measured the clocks. A UDP echo then showed cloud-1 0.19 s ahead, and other machines up to 0.18 s; its sync and its commit were both
   0.175 s after the leader's. A tolerance of 0.21 s passes, but is longer than a commit, so I also subtracted each node's offset,
   assuming a linear drift, and used no tolerance: all 176 entries had a second copy at least 63 ms before the first commit.
+
+A second reader found two gaps in the checker. It excuses a deferred alarm for as long as the product says that it defers, and three of the four last runs deferred none, so an endless deferral is not covered.
+Its exemption for late batches is broader than that known issue; the four records also pass without it, and with a listing limit of 10 s.
