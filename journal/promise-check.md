@@ -77,6 +77,9 @@ They omit power loss, a backhaul's delay, sensors' disk faults, a second stage, 
 
 No run covered stamped clips and real nights, and so most of P12's "whatever the clocks say"; a whole hour of P13; closures with labels, reopening and the forwarder; the C sensor; unattended retraining; P5's accuracy and P7's skew; and broadcasts on separate machines.
 
+A second reader found two gaps in the checker. It excuses a deferred alarm for as long as the product says that it defers, and three of the four last runs deferred none, so an endless deferral is not covered.
+Its exemption for late batches is broader than that known issue; the four records also pass without it, and with a listing limit of 10 s.
+
 ## Partitions, wrong clocks and a changing topology
 
 The checker's model now follows added gateways, reassigned districts and moved sensors, whose agents restart with their new bundles. A node's process withholds the bytes of a cut link,
@@ -359,6 +362,3 @@ None was a broken safety promise. Findings 6 and 7 broke the promise that commit
   measured the clocks. A UDP echo then showed cloud-1 0.19 s ahead, and other machines up to 0.18 s; its sync and its commit were both
   0.175 s after the leader's. A tolerance of 0.21 s passes, but is longer than a commit, so I also subtracted each node's offset,
   assuming a linear drift, and used no tolerance: all 176 entries had a second copy at least 63 ms before the first commit.
-
-A second reader found two gaps in the checker. It excuses a deferred alarm for as long as the product says that it defers, and three of the four last runs deferred none, so an endless deferral is not covered.
-Its exemption for late batches is broader than that known issue; the four records also pass without it, and with a listing limit of 10 s.
