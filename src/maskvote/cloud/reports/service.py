@@ -65,9 +65,9 @@ class ReportService:
             self._is_synchronized = self._anti_entropy.is_complete
         return self._is_synchronized
 
-    def add_table(self, name: str, merge: MergeFunction) -> ReplicatedTable:
+    def add_table(self, name: str, merge: MergeFunction, sensors_per_key: int = 1) -> ReplicatedTable:
         """Before `start`, add a table by sensor index that is replicated, repaired and backed up."""
-        return self.tables.setdefault(name, ReplicatedTable(self._host, name, merge))
+        return self.tables.setdefault(name, ReplicatedTable(self._host, name, merge, sensors_per_key))
 
     def call_when_loaded(self, callback: Callback) -> None:
         if self.is_loaded:
