@@ -36,11 +36,14 @@ def add_reply_limit(monkeypatch, limit_bytes):
     """Let Python clients send the section that only a fixed buffer needs, and sort the sections as C does."""
     encode_fetch, handle_reply = client.GatewayClient._encode_fetch, client.GatewayClient._handle_fetch_reply
     limit, limited_sessions = encode_varint(limit_bytes), set()
+    build_query = client.GatewayClient._build_opening_query
 
     def encode_limited_fetch(self, request):
         sent = replace(request, specification=b"", supports_sections=False)
-        size_bytes = len(messages.encode_fetch_request(sent if self._is_specification_accepted else request))
-        has_room = size_bytes + len(limit) < self._get_payload_limit_bytes()
+        sent = sent if self._is_specification_accepted else request
+        if not self._has_room(sent):
+            sent, request = replace(sent, unlogged_round=0), replace(request, unlogged_round=0)
+        has_room = self._has_room(replace(sent, sections=sent.sections | {REPLY_LIMIT: limit}))
         if has_room and not request.is_query and self.id_context not in limited_sessions:
             request = replace(request, sections=request.sections | {REPLY_LIMIT: limit})
         encoded = messages.decode_fetch_request(encode_fetch(self, request))
@@ -50,12 +53,17 @@ def add_reply_limit(monkeypatch, limit_bytes):
 
     def handle_limited_reply(self, request, reply, reply_iv):
         is_first_block = reply.code == client.coap.CONTENT and not request.offset
-        if is_first_block and self._extended and REPLY_LIMIT in self._extended[0].sections:
+        has_limit = is_first_block and self._extended and REPLY_LIMIT in self._extended[0].sections
+        if has_limit or (self._is_opening and reply.code == client.coap.CONTENT):
             limited_sessions.add(self.id_context)
         return handle_reply(self, request, reply, reply_iv)
 
+    def build_limited_query(self, request):
+        return replace(build_query(self, request), sections={REPLY_LIMIT: limit})
+
     monkeypatch.setattr(client.GatewayClient, "_encode_fetch", encode_limited_fetch)
     monkeypatch.setattr(client.GatewayClient, "_handle_fetch_reply", handle_limited_reply)
+    monkeypatch.setattr(client.GatewayClient, "_build_opening_query", build_limited_query)
 
 
 class SteppedClock:

@@ -1,7 +1,6 @@
 """Fuzz targets for reports, contacts and labels, from the first parser to the operator's views."""
 
 import struct
-from contextlib import suppress
 from functools import cache
 
 import msgspec
@@ -110,11 +109,10 @@ def check_field_exchange(data):
     host, acknowledged = RadioNetwork().gateways[0].service._host, set()
     relay = ReportRelay(host, lambda _: 0)
     for part in data.split(SEPARATOR)[: backhaul.MAX_UPLOAD_REPORT_COUNT]:
-        with suppress(ValueError):
-            sections = relay.handle_fetch(0, FetchRequest(0, sections={RequestSection.REPORT: part}))
-            acknowledged.add(part)
-        if part in acknowledged:
+        sections = relay.handle_fetch(0, FetchRequest(0, sections={RequestSection.REPORT: part}))
+        if Section.RECEIPT in sections:
             reports.decode_receipt(sections[Section.RECEIPT])
+            acknowledged.add(part)
     forwarded = ReportRelay(host, lambda _: 0).queue.read_reports(0, len(data))[0]
     decoded = msgspec.msgpack.decode(msgspec.msgpack.encode(forwarded), type=list[backhaul.ForwardedReport])
     assert {report.data for report in decoded} == acknowledged

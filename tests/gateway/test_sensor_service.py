@@ -340,8 +340,11 @@ def test_reply_limit_omits_a_large_section_for_the_rest_of_the_session():
 
     complete = send_fetch().payload
     assert len(complete) > 256
-    for payload in (send_fetch(256).payload, send_fetch().payload):
+    for payload in (
+        send_fetch(256).payload,
+        send_fetch().payload,
+        send_fetch(255).payload,
+    ):  # 255 is invalid.
         kinds = messages.decode_fetch_reply(payload).sections.keys()
         assert len(payload) <= 256 and kinds == {messages.Section.KEY_SET, messages.Section.OMITTED}
-    assert send_fetch(255).code == coap.BAD_REQUEST
     assert len(send_fetch(10**6).payload) == len(complete)

@@ -5,7 +5,7 @@ import contextlib
 import socket
 
 from maskvote.gateway.broadcast_sender import BroadcastSender
-from maskvote.gateway.sensor_service import SensorService
+from maskvote.gateway.sensor_service import MAX_UNTRIMMED_REQUEST_BYTES, SensorService
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.protocol.config import GatewayConfig
@@ -27,7 +27,8 @@ class CoapEndpoint:
 
     def __init__(self, intake: VoteIntake, config: GatewayConfig, listener: DatagramListener) -> None:
         self._intake, self._listener, self._counters = intake, listener, intake.host.counters
-        self._read_size_bytes = config.max_datagram_bytes + 1  # One more byte shows an oversized datagram.
+        # One more byte shows an oversized datagram.
+        self._read_size_bytes = max(config.max_datagram_bytes, MAX_UNTRIMMED_REQUEST_BYTES) + 1
         self._service = SensorService(
             intake, config.max_datagram_bytes, self._send_datagram, get_peer_host=lambda route: route[1][0]
         )

@@ -12,7 +12,7 @@ from maskvote.gateway.status_migration import migrate_statuses
 from maskvote.protocol import report_backhaul as messages
 from maskvote.protocol.clock_proofs import NONCE_SIZE_BYTES
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
-from maskvote.protocol.reports import decode_report, encode_receipt
+from maskvote.protocol.reports import Receipt, decode_report, encode_receipt
 from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section
 from maskvote.runtime.host import Host
 
@@ -39,20 +39,11 @@ class ReportRelay:
     def handle_fetch(self, sensor: int, request: FetchRequest) -> dict[Section, bytes]:
         """Store the request's report, and return the receipt and token sections. Send them after a sync.
 
-        Raises ValueError for a malformed report.
+        A malformed report gets no receipt, and the rest of the request is served.
         """
-        sections = {}
-        if (data := request.sections.get(RequestSection.REPORT)) is not None:
-            report = decode_report(data, request.held_release)
-            forwarded = messages.ForwardedReport(
-                sensor, self._get_key_generation(sensor), request.held_release, data
-            )
-            if (receipt := self.queue.add_report(forwarded, report, self.contacts.get_time_s())) is None:
-                self._host.counters["rejected_report_quota"] += 1
-            else:
-                sections[Section.RECEIPT] = encode_receipt(receipt)
-                for uploader in self._uploaders.values():
-                    uploader.add_report(sensor)
+        sections, data = {}, request.sections.get(RequestSection.REPORT)
+        if data is not None and (receipt := self._store_report(sensor, request.held_release, data)):
+            sections[Section.RECEIPT] = encode_receipt(receipt)
         if not request.is_query:
             self.contacts.record_fetch(sensor, request.held_release, request.label_cursor)
             if (device := request.sections.get(RequestSection.DEVICE)) is not None:
@@ -60,6 +51,21 @@ class ReportRelay:
         if self._token and RequestSection.TOKEN_REQUEST in request.sections:
             sections[Section.TOKEN] = self._token
         return sections
+
+    def _store_report(self, sensor: int, held_release: int, data: bytes) -> Receipt | None:
+        forwarded = messages.ForwardedReport(sensor, self._get_key_generation(sensor), held_release, data)
+        try:
+            report = decode_report(data, held_release)
+            receipt = self.queue.add_report(forwarded, report, self.contacts.get_time_s())
+        except ValueError:
+            self._host.counters["rejected_malformed_section"] += 1
+            return None
+        if receipt is None:
+            self._host.counters["rejected_report_quota"] += 1
+            return None
+        for uploader in self._uploaders.values():
+            uploader.add_report(sensor)
+        return receipt
 
     def find_label_page(self, sensor: int, cursor: int, key_generation: int) -> bytes | None:
         """Return the page after that of `cursor`, or the first one if no page has that cursor."""

@@ -102,6 +102,15 @@ def is_suspect(batch: Batch) -> bool:
     return batch.source != BatchSource.IMPORT and (batch.score_bin > THRESHOLD_BIN or batch.is_uncertain)
 
 
+def discard_excess_outcomes(batch: Batch) -> Batch:
+    """Return `batch` without outcomes that exceed its `clip_count`. Its scores are valid regardless.
+
+    A sensor of 0.4.0 counts the copies of a clip in them, and repeats that batch until it has a receipt.
+    """
+    has_excess = sum(batch.outcomes) > batch.clip_count
+    return msgspec.structs.replace(batch, outcomes=NO_OUTCOMES) if has_excess else batch
+
+
 def derive_report_key(sensor_secret: bytes) -> bytes:
     return derive_key(sensor_secret, b"maskvote report 1", 0, 0)[:REPORT_KEY_SIZE_BYTES]
 
@@ -210,9 +219,10 @@ def _read_batch(reader: PayloadReader, stamp: Stamp) -> Batch:
     if flags & 8:
         positive_count, has_outcomes = divmod(reader.read_varint(), 2)
     revision, *outcomes = (reader.read_varint() if has_outcomes else 0 for _ in range(1 + len(NO_OUTCOMES)))
-    if clip_count < max(1, positive_count, sum(outcomes)) or has_outcomes > revision:
-        raise ValueError(f"a batch's {clip_count=}, {positive_count=}, {outcomes=} or {revision=} is invalid")
+    if clip_count < max(1, positive_count) or has_outcomes > revision:
+        raise ValueError(f"a batch's {clip_count=}, {positive_count=} or {revision=} is invalid")
     scores = score_bin, positive_count, bool(flags & 1)
-    return Batch(
+    batch = Batch(
         source, start, end, clip_count, first_s, last_s, *scores, clock_minutes, revision, tuple(outcomes)
     )
+    return discard_excess_outcomes(batch) if has_outcomes else batch

@@ -27,7 +27,7 @@ _GATEWAY_NAMES = """
     rejected_unknown_method rejected_unknown_option rejected_unknown_resource rejected_unknown_sensor
     rejected_unknown_session rejected_vote_conflict rejected_vote_malformed rejected_vote_not_invited
     rejected_vote_unavailable rejected_vote_wrong_round rejected_wrong_round_copy releases_deferred
-    rejected_assignment_patch
+    rejected_assignment_patch rejected_malformed_section
     rejected_invalid_teacher rejected_report_quota replies_suppressed votes_deferred votes_stored
     votes_uncounted
 """

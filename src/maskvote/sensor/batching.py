@@ -73,10 +73,10 @@ def get_offset_s(first: Arrival, arrival: Arrival) -> int:
 def score_batch(batch: Batch, scores: Sequence[tuple[int, bool]], labels: Sequence[int] = ()) -> Batch:
     """`scores` has each clip's (bin, is_uncertain). A leak is heard all night, hence the median.
 
-    `labels` has the LabelValue by which each clip counts in the outcomes.
+    `labels` has the LabelValue by which each clip counts in the outcomes, whose sum is at most `clip_count`.
     """
     bins, outcomes = sorted(score_bin for score_bin, _ in scores), [0, 0, 0, 0]
-    for (score_bin, _), label in zip(scores, labels, strict=False):
+    for (score_bin, _), label in zip(scores, labels[: batch.clip_count], strict=False):
         outcomes[2 * (score_bin > THRESHOLD_BIN) + (label == LabelValue.LEAK)] += bool(label)
     return msgspec.structs.replace(
         batch,

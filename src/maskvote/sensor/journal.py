@@ -7,7 +7,14 @@ import msgspec
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.keys import KeySet, is_signature_valid
 from maskvote.protocol.label_pages import Boundary, LabelPage, compute_batch_checksum, get_signed_page_content
-from maskvote.protocol.reports import JOURNAL_ID_SIZE_BYTES, MAX_BATCH_NUMBER, UNKNOWN_STAMP, Batch, Stamp
+from maskvote.protocol.reports import (
+    JOURNAL_ID_SIZE_BYTES,
+    MAX_BATCH_NUMBER,
+    UNKNOWN_STAMP,
+    Batch,
+    Stamp,
+    discard_excess_outcomes,
+)
 from maskvote.runtime.store import scan_intact_rows
 from maskvote.sensor.state import BATCH_TABLE, JOURNAL_TABLE, SensorStore, decode_row, encode_row
 
@@ -62,6 +69,9 @@ class Journal:
             self.reset_journal()
         else:
             self._start_boot(row)
+        for number, entry in enumerate(self.entries, self.first_number):
+            if (batch := discard_excess_outcomes(entry.batch)) is not entry.batch:
+                self.rescore_batch(number, batch, entry.release)
 
     @property
     def journal_id(self) -> bytes:

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from maskvote.protocol import reports
-from maskvote.protocol.reports import URGENT_BATCH_COUNT, HeldToken, Report, Stamp, is_suspect
+from maskvote.protocol.reports import THRESHOLD_BIN, URGENT_BATCH_COUNT, HeldToken, Report, Stamp, is_suspect
 from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section, encode_fetch_request
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.journal import DAY_MINUTES, FIRST_STAMP, HOUR_MINUTES, Entry, Journal
@@ -139,10 +139,13 @@ class Reporter:
         candidates = [(asking, replace(report, batches=report.batches[:count])) for count in counts]
         if request.is_query and report.token:
             candidates.append((request, replace(report, batches=())))
-        elif request.is_query:  # The batch's own stamp has the shortest offset, and outcomes are optional.
+        elif request.is_query:  # The batch's own stamp has the shortest offset, and its counts are optional.
             single, batch = candidates[-1][1], replace(report.batches[0], revision=0)
             shortest = replace(single, stamp=now if batch.is_imported else batch.end, batches=(batch,))
-            candidates += [(request, single), (request, shortest)]
+            uniform = replace(batch, positive_count=batch.clip_count * (batch.score_bin > THRESHOLD_BIN))
+            candidates += [
+                (request, item) for item in (single, shortest, replace(shortest, batches=(uniform,)))
+            ]
         for base, candidate in candidates:
             data = reports.encode_report(candidate, key, request.held_release)
             extended = replace(base, sections=base.sections | {RequestSection.REPORT: data})

@@ -40,6 +40,17 @@ void probe_get_numbers(const maskvote_sensor *sensor, uint32_t *output)
     memcpy(output, numbers, sizeof numbers);
 }
 
+/* Set the numbers of a fetch request that a gateway does not compare with its own version. */
+void probe_set_request_numbers(maskvote_sensor *sensor, const uint32_t numbers[5])
+{
+    sensor->votes.acknowledged_round = numbers[0];
+    sensor->votes.unlogged_rounds[0] = numbers[1];
+    sensor->votes.unlogged_count = numbers[1] > 0;
+    sensor->journal.header.labels.cursor = numbers[2];
+    sensor->models.teacher_number = numbers[3];
+    sensor->models.sounds_number = numbers[4];
+}
+
 int probe_load_levels(maskvote_sensor *sensor, maskvote_model_kind kind, uint8_t *levels)
 {
     return maskvote_load_model(&sensor->models, kind, &sensor->workspace.radio.update.base.record.model, levels);

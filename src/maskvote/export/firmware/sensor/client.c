@@ -5,6 +5,7 @@
 #define KID_CONTEXT_BYTES 21u /* of that option, until the session is confirmed */
 #define BLOCK_OPTION_BYTES 5u
 #define IF_MATCH_BYTES 2u
+#define ETAG_OPTION_BYTES 5u
 #define MAX_SEQUENCE_NUMBER 0xFFFFu
 #define MAX_RESTART_COUNT 4u  /* new sessions and restarted transfers in one operation */
 #define MAX_PENDING_COUNT 16u /* unanswered requests whose reply is still accepted */
@@ -70,19 +71,26 @@ static uint32_t get_request_flags(const maskvote_client *client)
     return client->request.flags | (is_known ? 0 : MASKVOTE_FLAG_SPECIFICATION | MASKVOTE_FLAG_SECTIONS);
 }
 
+static void attach_reply_limit(maskvote_client *client)
+{
+    maskvote_writer limit = MASKVOTE_WRITER(client->reply_limit, sizeof client->reply_limit);
+    maskvote_write_varint(&limit, MASKVOTE_MAX_REPLY_BYTES);
+    if (!client->session->is_reply_limit_accepted)
+        maskvote_attach_section(&client->extended_request, MASKVOTE_REQUEST_REPLY_LIMIT, MASKVOTE_WRITTEN(limit),
+                                get_payload_limit_bytes(client->session));
+}
+
 /* All attempts in one session carry one report, since any may get the receipt. */
 static void extend_request(maskvote_client *client)
 {
-    const maskvote_session *session = client->session;
     maskvote_fetch_request *request = &client->extended_request;
-    size_t max_size_bytes = get_payload_limit_bytes(session);
+    size_t max_size_bytes = get_payload_limit_bytes(client->session);
     *request = client->request;
     if (request->flags != MASKVOTE_FLAG_QUERY) { /* A bare query has a short reply, and all room is for its report. */
-        maskvote_writer limit = MASKVOTE_WRITER(client->reply_limit, sizeof client->reply_limit);
-        maskvote_write_varint(&limit, MASKVOTE_MAX_REPLY_BYTES);
         request->flags = get_request_flags(client);
-        if (!session->is_reply_limit_accepted && maskvote_get_request_size(request) + limit.size_bytes < max_size_bytes)
-            request->sections[MASKVOTE_REQUEST_REPLY_LIMIT] = MASKVOTE_WRITTEN(limit);
+        if (maskvote_get_request_size(request) > max_size_bytes)
+            request->unlogged_round = 0; /* A later fetch declares it. */
+        attach_reply_limit(client);
         max_size_bytes -= BLOCK_OPTION_BYTES;
     }
     if (client->extend_request)
@@ -94,15 +102,25 @@ static void write_fetch(maskvote_client *client, maskvote_writer *writer)
 {
     const maskvote_download *download = client->download;
     maskvote_fetch_request request = {0};
+    size_t option_bytes = 0;
+    if (!download->size_bytes) {
+        request = client->request;
+        request.flags = get_request_flags(client);
+    } else if (!client->is_pinned) {
+        option_bytes = ETAG_OPTION_BYTES + BLOCK_OPTION_BYTES;
+        request.held_version = client->request.held_version;
+        request.key_generation = client->request.key_generation;
+        request.held_release = client->request.held_release;
+    }
+    client->is_opening = !client->session->is_confirmed &&
+                         maskvote_get_request_size(&request) + option_bytes > get_payload_limit_bytes(client->session);
     maskvote_write_integer(writer, MASKVOTE_COAP_POST, 1);
-    if (download->size_bytes) {
-        maskvote_span if_match = {NULL, 0};
-        if (!client->is_pinned) {
-            if_match = MASKVOTE_SPAN(download->etag, sizeof download->etag);
-            request.held_version = client->request.held_version;
-            request.key_generation = client->request.key_generation;
-            request.held_release = client->request.held_release;
-        }
+    if (client->is_opening) { /* It has only what is sent once per session. Later requests also omit the ID context. */
+        client->extended_request = (maskvote_fetch_request){.flags = MASKVOTE_FLAG_QUERY | MASKVOTE_FLAG_SPECIFICATION};
+        attach_reply_limit(client);
+        request = client->extended_request;
+    } else if (download->size_bytes) {
+        const maskvote_span if_match = MASKVOTE_SPAN(client->is_pinned ? NULL : download->etag, sizeof download->etag);
         write_block_options(writer, if_match, MASKVOTE_OPTION_BLOCK2, download->size_bytes, true);
     } else {
         if (!client->is_extended)
@@ -215,6 +233,10 @@ static maskvote_progress handle_fetch_reply(maskvote_client *client, const maskv
     maskvote_session *session = client->session;
     maskvote_download *download = client->download;
     const bool is_content = reply->code == MASKVOTE_COAP_CONTENT;
+    if (client->is_opening) { /* A stale gateway refuses a query, but may deliver a release to the fetch. */
+        session->is_specification_accepted = session->is_reply_limit_accepted = is_content;
+        return MASKVOTE_PROGRESS_CONTINUE;
+    }
     const bool has_same_etag = reply->etag.size_bytes == sizeof download->etag &&
                                !memcmp(reply->etag.data, download->etag, sizeof download->etag);
     client->has_changed_update = is_content && download->size_bytes && !has_same_etag;

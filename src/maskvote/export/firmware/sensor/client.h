@@ -53,6 +53,7 @@ typedef struct {
     uint32_t upload_end, restart_count;
     uint8_t reply_limit[3];
     bool is_pinned;
+    bool is_opening; /* The pending requests are opening queries, and the fetch follows their reply. */
 } maskvote_client;
 
 /* Resume `download` unless its size is 0. The client adds the specification, the sections flag and the reply limit
