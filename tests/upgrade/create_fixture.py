@@ -19,7 +19,11 @@ from pathlib import Path
 
 from tests.upgrade import clips
 
-FIRST_PORT = 9731  # The log holds the addresses, so they are fixed, below the ports that `init` allocates.
+# The log holds the addresses, so they are fixed, below the ports that `init` allocates. Releases before 0.4.0
+# share those from 9731. Give each later one its own, so that its tests can run beside theirs.
+FIRST_PORT = 9751
+# The other columns of `sensors list` change with each contact.
+SENSOR_COLUMNS = ("sensor_id", "district_id", "index", "is_revoked", "key_generation")
 NODE_NAMES = [f"{role}-{index}" for role in ("cloud", "gateway") for index in range(3)]
 # The release's command line, issuing certificates that are valid from 30 years ago for 1,000 years.
 LAUNCHER = """
@@ -76,7 +80,7 @@ def create_files():
     Path("nodes.csv").write_text("\n".join(["node,address,client_address,metrics_bind_address", *rows]))
     run_command(
         f"init fleet.csv {clips.write_trusted_clips(Path('trusted'))} --nodes nodes.csv -o cluster "
-        "--rounds 70 --round-period-s 1 --radio-bits-per-second 40000000"
+        "--rounds 100 --round-period-s 1 --radio-bits-per-second 40000000"
     )
     os.environ["MASKVOTE_CREDENTIALS"] = "cluster"
     with run_cluster(signal.SIGTERM):
@@ -84,8 +88,14 @@ def create_files():
         run_command("pause")
         run_command("labels import orders.csv")
         run_command("rollback 3")
-        while not json.loads(run_command("alarms --history --json")):
+        while not any(row["is_released"] for row in json.loads(run_command("rounds --json --limit 99"))):
             time.sleep(1)
+        while not json.loads(run_command("alarms --state leak --json")):
+            time.sleep(1)
+        run_command("alarms close S8-1 --outcome no_leak")
+        run_command("alarms reopen S8-1")
+        run_command("alarms assign S8-1 --to North --work-order 4711")
+        run_command("alarms close S8-1 --outcome leak --comment clamp")
         run_command("sensors revoke S1 --reason tampered")
         run_command("sensors rotate S4 -o rotated")
         run_command("operators issue viewer -o cluster/operators/viewer")
@@ -108,6 +118,8 @@ def create_files():
             "alarms --history",
         )
         expected = {view.split()[0]: json.loads(run_command(f"{view} --json")) for view in views}
+        expected["sensors"] = [{name: row[name] for name in SENSOR_COLUMNS} for row in expected["sensors"]]
+        expected["closures"] = json.loads(run_command("alarms --status closed --json"))
     Path("expected.json").write_text(json.dumps(expected))
     Path("scores.csv").write_text(
         run_command(f"predict model.maskvote {clips.write_scored_clips(Path('scored'))}")

@@ -34,7 +34,7 @@ def test_original_manifest_keeps_its_roles(fixture_directory, clip_indexes):
 def test_edited_manifest_is_refused_unless_the_model_lists_its_clips(
     fixture_directory, clip_indexes, request
 ):
-    if "0.3.0" in request.node.name:
+    if not any(release in request.node.name for release in ("0.1.0", "0.2.0")):
         is_shared, was_shared = list_roles(fixture_directory, clip_indexes)
         assert is_shared[was_shared].all()
         return

@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import tempfile
+import tomllib
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -40,10 +41,13 @@ class UpgradedCluster(RunningCluster):
 
     def assert_field_data_is_kept(self):
         assert self.run_json("labels", "list") == self.expected.get("labels", [])
-        history = self.run_json("alarms", "--history")
+        history, listed = self.run_json("alarms", "--history"), self.run_json("alarms")
+        if closures := self.expected.get("closures"):
+            listed = self.run_json("alarms", "--status", "closed")
+            assert [{**row, "note": ""} for row in listed] == [{**row, "note": ""} for row in closures]
         for expected in self.expected.get("alarms", []):
             assert sum(expected.items() <= row.items() for row in history) == 1
-            (alarm,) = (row for row in self.run_json("alarms") if row["sensor_id"] == expected["sensor_id"])
+            (alarm,) = (row for row in listed if row["sensor_id"] == expected["sensor_id"])
             assert (alarm["state"], alarm["start"]) == (expected["state"], expected["start"])
             assert alarm["alarm_id"] == f"{expected['sensor_id']}-1"
 
@@ -76,8 +80,10 @@ class UpgradedCluster(RunningCluster):
 
 @pytest.fixture
 def cluster(fixture_directory):
-    """The fixture's ports are fixed, so one such cluster runs on a machine at a time."""
-    with Path(tempfile.gettempdir(), f"maskvote-upgrade-ports-{os.getuid()}").open("w") as lock:
+    """The fixture's ports are fixed, so one cluster with these ports runs on a machine at a time."""
+    operator = tomllib.loads((fixture_directory / "cluster/operators/admin/operator.toml").read_text())
+    port = operator["api_addresses"][0].rpartition(":")[2]
+    with Path(tempfile.gettempdir(), f"maskvote-upgrade-ports-{os.getuid()}-{port}").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         cluster = UpgradedCluster(fixture_directory)
         yield cluster
@@ -143,6 +149,8 @@ def test_the_schedule_ends_with_review_rounds_once_one_sensor_has_labels(cluster
         cluster.start_node(name)
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT, round_kind="labelled")
     cluster.client.run_command(ImportLabels(["S0"], LabelRanges([1_700_000_000], [1_700_086_400], [1])))
+    if "closures" in cluster.expected:  # With the closure's sensor, three leak holders need no review.
+        cluster.client.run_command(ImportLabels(["S5"], LabelRanges([1_700_000_000], [1_790_000_000], [0])))
     step = cluster.client.get_status().progress.schedule_step
     cluster.run("configure", "--rounds", step + 16)
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT, round_kind="review")

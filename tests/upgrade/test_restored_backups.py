@@ -29,6 +29,7 @@ from tests.cli.test_cloud_replacement import lose_cloud_disks
 from tests.cli.test_disk_loss import lose_all_disks
 from tests.provisioning.running_cluster import wait_until
 from tests.upgrade.create_backups import ARCHIVE_FILE, FIXTURE_FILE
+from tests.upgrade.create_fixture import SENSOR_COLUMNS
 from tests.upgrade.test_cluster import ACTIVE_SENSOR_COUNT, cluster, wait_for_secret_deletion  # noqa: F401
 
 SEEDS = range(*map(int, os.environ.get("MASKVOTE_RESTORE_SEEDS", "0:1").split(":")))
@@ -36,8 +37,7 @@ SEEDS = range(*map(int, os.environ.get("MASKVOTE_RESTORE_SEEDS", "0:1").split(":
 
 def list_registered_sensors(cluster):
     """Omit the health columns, which no earlier release has, and which change with each contact."""
-    names = ("sensor_id", "district_id", "index", "is_revoked", "key_generation")
-    return [{name: row[name] for name in names} for row in cluster.run_json("sensors", "list")]
+    return [{name: row[name] for name in SENSOR_COLUMNS} for row in cluster.run_json("sensors", "list")]
 
 
 def read_last_release(backup_file):

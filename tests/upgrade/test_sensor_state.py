@@ -30,20 +30,24 @@ async def scan_clips(store, config):
     return process._history, process._agent.journal
 
 
-def test_each_clip_is_in_one_batch_and_keeps_its_label(fixture_directory):
+def test_each_clip_is_in_one_batch_and_keeps_its_label(fixture_directory, request):
     recordings = fixture_directory / "cluster/recordings"
     clips.write_sensor_clips(recordings)
     clips.write_leak_nights(recordings)
     config = load_config(fixture_directory / "cluster/sensors/S8.toml", SensorConfig)
     config = replace(config, recordings_directory=recordings / "S8")
     with closing(SqliteStore(config.state_directory)) as store:
-        if has_history := bool(store.scan(HISTORY_TABLE)):  # Releases before 0.3.0 knew only the files.
+        expected_labels = [0] * 8  # Releases before 0.3.0 knew only the files.
+        if "0.4.0" in request.node.name:
+            expected_labels = [0] * 2 + [2] * 6  # of the fixture's closure
+        elif store.scan(HISTORY_TABLE):
+            expected_labels = [0] + [2] * 3 + [0] * 4
             rows = np.array([(0, 0, FIRST_NIGHT_S + 1800, FIRST_NIGHT_S + 100_000, 2)], LABEL_ROW)
             store.put(clip_migration.LABEL_TABLE, 8, encode_row([9, rows.tobytes()]))
             (recordings / "S8/nights/20270104T030000Z.wav").unlink()
         for _ in range(2):
             history, journal = asyncio.run(scan_clips(store, config))
             assert len(history.clips.names) == sum(entry.batch.clip_count for entry in journal.entries) == 16
-            assert history.get_label_values().tolist() == [1, 2] * 4 + [0] + [2 * has_history] * 3 + [0] * 4
+            assert history.get_label_values().tolist() == [1, 2] * 4 + expected_labels
             assert FIRST_NIGHT_S in [entry.batch.declared_start_s for entry in journal.entries]
         assert not any(map(store.scan, clip_migration.OBSOLETE_TABLES))
