@@ -52,7 +52,7 @@ from maskvote.runtime.tls_connection import (
 )
 
 # Raised with every incompatible change of a backhaul message. Nodes with different values refuse each other.
-ALPN_PROTOCOL = "maskvote/6"
+ALPN_PROTOCOL = "maskvote/7"
 MAX_FRAME_SIZE_BYTES = {"cloud": 256 * 2**20, "gateway": 64 * 2**20}
 # A peer that sends keepalives but reads nothing would otherwise grow the write buffer without bound.
 MAX_BUFFERED_FRAME_COUNT = 2
