@@ -54,9 +54,13 @@ def test_steady_backgrounds_below_zero_raise_no_alarm(spread):
 def test_bins_agree_with_the_per_clip_label_and_a_night_with_most_of_its_clips():
     bins = nights.compute_score_bins(np.float32([0.25, 0.2501, 99, -99, 1.25]), 0.25)
     assert bins.tolist() == [128, 129, 255, 1, 136]
-    assert nights.summarize_scores([(128, True, 1), (129, False, 1)]) == (128, False)
-    assert nights.summarize_scores([(255, True, 1), (1, True, 1), (136, False, 1)]) == (136, True)
-    assert nights.summarize_scores([(150, False, 4), (100, True, 1), (101, True, 2)]) == (150, False)
+
+    def summarize_scores(groups):
+        return nights.summarize_scores([nights.ScoreGroup(*row, row[2] * (row[0] > 128)) for row in groups])
+
+    assert summarize_scores([(128, True, 1), (129, False, 1)]) == (128, False)
+    assert summarize_scores([(255, True, 1), (1, True, 1), (136, False, 1)]) == (136, True)
+    assert summarize_scores([(150, False, 4), (100, True, 1), (101, True, 2)]) == (150, False)
 
 
 @pytest.mark.parametrize("threshold_bin", [104, 112])
