@@ -108,3 +108,14 @@ def test_the_leader_proves_its_clock_to_one_sensor_and_nonce():
         cluster.get_relay(0).request_clock_proof(0, request_nonce, proofs.append)
         cluster.scheduler.run_for(1)
     assert proofs[2:] == [b"", b""]
+
+
+def test_reports_that_a_gateway_holds_through_several_rotations_are_stored():
+    cluster = ReportCluster(gateway_count=5, sensor_count=5)
+    cluster.submit_report(create_report(0, 5))
+    cluster.gateways[0].kill()
+    for _ in range(3):
+        cluster.run_command(commands.RotateSensorKeys(["sensor-0"]), is_immediate=True)
+        seal_missing_keys(cluster)
+    cluster.gateways[0].boot()
+    cluster.wait_for_numbers(range(5))

@@ -19,6 +19,8 @@ RETENTION_S = 16 * 86400
 MAX_SENSOR_REPORT_COUNT = 512  # 16 days of a sensor that reports at each of 32 daily wakes
 MAX_BOOT_COUNT, BOOT_ID_SIZE_BYTES = 32, 8
 SCAN_KEY_COUNT = 1024
+HEADER_KEY, STORED_SEQUENCES_KEY = 0, 1  # in HEADER_TABLE
+SEQUENCE_WRITE_DELAY_S = 1.0
 SUSPECT_BIT_COUNT = 2 * URGENT_BATCH_COUNT  # so that the quiet batches which end an alarm are urgent too
 
 
@@ -39,19 +41,43 @@ class _Row(msgspec.Struct, frozen=True, array_like=True):
     end_number: int = 0
     boot: int = 0
     suspect_bits: int = 0  # of _SensorState
+    checksums: list[bytes] = []  # of the batches; empty in a row of release 0.4.0
+
+    def list_checksums(self) -> list[bytes]:
+        if self.checksums or self.first_number == self.end_number:
+            return self.checksums
+        return _compute_checksums(decode_report(self.report.data, self.report.held_release))
 
 
 _decode_row = msgspec.msgpack.Decoder(_Row).decode
+
+
+def _compute_checksums(report: Report) -> list[bytes]:
+    return list(map(compute_batch_checksum, report.batches))
+
+
+def _encode_row(row: _Row) -> bytes:
+    """Raise ValueError unless the row can be read again. msgspec checks limits only when it decodes."""
+    value = msgspec.msgpack.encode(row)
+    try:
+        _decode_row(value)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"the report of {len(row.report.data)} bytes is invalid: {error}") from error
+    return value
 
 
 @dataclass(slots=True)
 class _SensorState:
     """The sensor's latest journal. Receipts name the `gap` until the sensor has gone back to it.
 
-    Bit i of `suspect_bits` says whether the i-th latest batch is suspect.
+    Bit i of `suspect_bits` says whether the i-th latest batch is suspect. The three arrays have one item
+    for each queued row. The rows from `journal_sequence` on are all of `journal_id`.
     """
 
     sequences: "array[int]" = field(default_factory=lambda: array("q"))
+    first_numbers: "array[int]" = field(default_factory=lambda: array("i"))
+    end_numbers: "array[int]" = field(default_factory=lambda: array("i"))
+    journal_sequence: int = 0
     journal_id: bytes = b""
     next_number: int = 0
     boot: int = 0
@@ -69,7 +95,10 @@ class _SensorState:
 
     def add_row(self, sequence: int, row: _Row) -> None:
         self.sequences.append(sequence)
+        self.first_numbers.append(row.first_number)
+        self.end_numbers.append(row.end_number)
         if row.journal_id != self.journal_id:
+            self.journal_sequence = sequence
             self.journal_id, self.next_number, self.boot, self.gap = row.journal_id, 0, 0, range(0)
         if row.first_number > self.next_number:
             self.gap = range(self.gap.start if self.gap else self.next_number, row.first_number)
@@ -78,22 +107,53 @@ class _SensorState:
         self.last_first_number, self.suspect_bits = row.first_number, row.suspect_bits
         self.next_number, self.boot = max(self.next_number, row.end_number), max(self.boot, row.boot)
 
+    def remove_row(self, sequence: int) -> None:
+        index = self.sequences.index(sequence)
+        del self.sequences[index], self.first_numbers[index], self.end_numbers[index]
+
+    def find_first_rows(self, numbers: range) -> list[int]:
+        """Return the sequence number of the journal's earliest row with each of `numbers`, without repeats."""
+        missing, sequences = set(numbers), list[int]()
+        for sequence, first, end in zip(self.sequences, self.first_numbers, self.end_numbers, strict=True):
+            if first < numbers.stop and end > numbers.start and sequence >= self.journal_sequence:
+                if not missing.isdisjoint(range(first, end)):
+                    missing.difference_update(range(first, end))
+                    sequences.append(sequence)
+                if not missing:
+                    break
+        return sequences
+
 
 class ReportQueue:
     def __init__(self, host: Host) -> None:
         self._host, self._store = host, host.store
         for table in (REPORT_TABLE, HEADER_TABLE):
             migrate_table(host.store, table)
-        headers = scan_intact_rows(host.store, HEADER_TABLE)[0]
-        header = msgspec.msgpack.decode(headers[0][1], type=_Header) if headers else _Header()
+        headers = dict(scan_intact_rows(host.store, HEADER_TABLE)[0])
+        header = (
+            msgspec.msgpack.decode(headers[HEADER_KEY], type=_Header) if HEADER_KEY in headers else _Header()
+        )
         self._first_sequence = header.first_sequence
         self.end_sequence = max([header.first_sequence, *(boot.sequence for boot in header.boots)])
         self._sensors: dict[int, _SensorState] = {}
+        self._stored_sequences: dict[str, int] = {}  # by cloud node: it has all earlier reports
+        if STORED_SEQUENCES_KEY in headers:
+            self._stored_sequences = msgspec.msgpack.decode(
+                headers[STORED_SEQUENCES_KEY], type=dict[str, int]
+            )
         self._load_rows()
         self.boot_id = host.get_random_bytes(BOOT_ID_SIZE_BYTES)
         self._boots = [*header.boots, QueueCursor(self.boot_id, self.end_sequence)][-MAX_BOOT_COUNT:]
         self.write_header()
-        self.stored_sequences: dict[str, int] = {}  # by cloud node: it has all earlier reports
+
+    def set_stored_sequence(self, cloud: str, sequence: int) -> None:
+        """An increase is written with a delay, since a lower value only keeps reports for longer."""
+        previous, self._stored_sequences[cloud] = self._stored_sequences.get(cloud, 0), sequence
+        if sequence < previous:
+            self._write_stored_sequences()
+        elif sequence > previous and not self._is_write_scheduled:
+            self._is_write_scheduled = True
+            self._host.clock.call_later(SEQUENCE_WRITE_DELAY_S, self._write_stored_sequences)
 
     def get_journal_id(self, sensor: int) -> bytes:
         """Return that of the sensor's latest report, or nothing."""
@@ -109,24 +169,31 @@ class ReportQueue:
         return list(filter(self.is_urgent, self._sensors))
 
     def add_report(self, forwarded: ForwardedReport, report: Report, now_s: int) -> Receipt | None:
-        """Return None if the sensor has filled its quota with reports that the cloud lacks."""
+        """Return None if the sensor has filled its quota with reports that the cloud lacks.
+
+        Raises ValueError, and changes nothing, if the report exceeds a limit of ForwardedReport.
+        """
         state = self._sensors.setdefault(forwarded.sensor, _SensorState())
-        is_conflict = self._is_conflict(state, report)  # It is stored too, since the sensor may doubt that.
+        numbers = report.first_number, report.first_number + len(report.batches)
+        summary = report.stamp.boot, state.compute_suspect_bits(report), _compute_checksums(report)
+        row = _Row(forwarded, now_s, report.journal_id, *numbers, *summary)
+        value = _encode_row(row)
+        # A conflicting report is stored too, since the sensor may doubt the receipt.
+        is_conflict = self._is_conflict(state, report, row.checksums)
         latest = self._read_rows(state.sequences[-1], state.sequences[-1] + 1) if state.sequences else []
         if not latest or latest[0][1].report != forwarded:
             if len(state.sequences) >= MAX_SENSOR_REPORT_COUNT:
                 if state.sequences[0] >= self._get_stored_sequence(2):
                     return None
                 self._delete_row(state.sequences[0], forwarded.sensor)
-            numbers = report.first_number, report.first_number + len(report.batches)
-            bits = state.compute_suspect_bits(report)
-            self._append_row(_Row(forwarded, now_s, report.journal_id, *numbers, report.stamp.boot, bits))
+            self._append_row(row, value)
         is_forwarded = len(state.sequences) == 1 or state.sequences[-2] < self._get_stored_sequence(1)
         gap = report.first_number - state.gap.start if state.gap else 0
         return Receipt(gap, is_forwarded and not gap, is_conflict)
 
     def add_migrated_state(self, sensor: int, data: bytes, now_s: int) -> None:
-        self._append_row(_Row(ForwardedReport(sensor, 0, 0, data, is_migrated=True), now_s))
+        row = _Row(ForwardedReport(sensor, 0, 0, data, is_migrated=True), now_s)
+        self._append_row(row, _encode_row(row))
 
     def find_sequence(self, cursor: QueueCursor) -> int | None:
         """Return the first sequence number that `cursor` does not cover, or None if its boot is unknown.
@@ -198,60 +265,76 @@ class ReportQueue:
         self._store.delete(REPORT_TABLE, sequence, sequence + 1)
         for state in self._sensors.values():
             if sequence in state.sequences:
-                state.sequences.remove(sequence)
+                state.remove_row(sequence)
                 state.next_number *= sequence < self._get_stored_sequence(1)
 
     def write_header(self) -> None:
-        self._store.put(HEADER_TABLE, 0, msgspec.msgpack.encode(_Header(self._first_sequence, self._boots)))
+        header = _Header(self._first_sequence, self._boots)
+        self._store.put(HEADER_TABLE, HEADER_KEY, msgspec.msgpack.encode(header))
+        self._write_stored_sequences()
+
+    def _write_stored_sequences(self) -> None:
+        self._store.put(HEADER_TABLE, STORED_SEQUENCES_KEY, msgspec.msgpack.encode(self._stored_sequences))
+        self._is_write_scheduled = False
         self._host.call_after_sync(lambda: None)
 
-    def _is_conflict(self, state: _SensorState, report: Report) -> bool:
-        """Whether the sensor has continued its journal from an old disk, and so reuses boots or numbers."""
+    def _is_conflict(self, state: _SensorState, report: Report, checksums: list[bytes]) -> bool:
+        """Whether the sensor has continued its journal from an old disk, and so reuses boots or numbers.
+
+        It reads at most one row for each of the report's batches, whose `checksums` these are.
+        """
         if report.journal_id != state.journal_id:
             return False
         has_own_stamp = not report.batches or report.stamp != report.batches[0].end
         if has_own_stamp and report.stamp.boot < state.boot:
             return True
-        checksums = dict(enumerate(map(compute_batch_checksum, report.batches), report.first_number))
-        for sequence in state.sequences[::-1] if report.first_number < state.next_number else ():
-            for _, row in self._read_rows(sequence, sequence + 1):
-                if row.journal_id != report.journal_id or row.end_number <= report.first_number:
-                    return False
-                held = decode_report(row.report.data, row.report.held_release).batches
-                for number, batch in enumerate(held, row.first_number):
-                    if number in checksums and checksums[number] != compute_batch_checksum(batch):
-                        return True
-        return False
+        expected = dict(enumerate(checksums, report.first_number))
+        numbers = range(report.first_number, min(report.first_number + len(checksums), state.next_number))
+        return any(
+            expected.get(number, checksum) != checksum
+            for sequence in (state.find_first_rows(numbers) if numbers else ())
+            for _, row in self._read_rows(sequence, sequence + 1)
+            for number, checksum in enumerate(row.list_checksums(), row.first_number)
+        )
 
     def _get_stored_sequence(self, cloud_count: int) -> int:
         """Return the sequence number before which `cloud_count` cloud nodes have every report."""
-        return sorted([0] * cloud_count + list(self.stored_sequences.values()))[-cloud_count]
+        return sorted([0] * cloud_count + list(self._stored_sequences.values()))[-cloud_count]
 
     def _load_rows(self) -> None:
         """Read a range of keys at a time, since all rows together could exceed a gateway's memory."""
         start, is_last = self._first_sequence, False
         while start < MAX_KEY:
             stop = MAX_KEY if is_last else start + SCAN_KEY_COUNT
-            rows, damaged_keys = scan_intact_rows(self._store, REPORT_TABLE, start, stop)
-            for sequence, value in rows:
-                row = _decode_row(value)
+            rows, damaged_keys = self._scan_rows(start, stop)
+            for sequence, row in rows:
                 self._sensors.setdefault(row.report.sensor, _SensorState()).add_row(sequence, row)
             last_key = max([-1, *damaged_keys, *(key for key, _ in rows[-1:])])
             self.end_sequence = max(self.end_sequence, last_key + 1)
             start, is_last = stop, not rows
 
     def _read_rows(self, start: int, stop: int) -> list[tuple[int, _Row]]:
-        rows, damaged_keys = scan_intact_rows(self._store, REPORT_TABLE, start, stop)
+        rows, damaged_keys = self._scan_rows(start, stop)
         for sequence in damaged_keys:
             record_damage(self._host, REPORT_TABLE, sequence)
             self.delete_damaged_row(sequence)
-        return [(sequence, _decode_row(value)) for sequence, value in rows]
+        return rows
 
-    def _append_row(self, row: _Row) -> None:
-        self._store.put(REPORT_TABLE, self.end_sequence, msgspec.msgpack.encode(row))
+    def _scan_rows(self, start: int, stop: int) -> tuple[list[tuple[int, _Row]], list[int]]:
+        """Return the rows, and the keys of those that are damaged or cannot be decoded."""
+        (values, damaged_keys), rows = scan_intact_rows(self._store, REPORT_TABLE, start, stop), []
+        for sequence, value in values:
+            try:
+                rows.append((sequence, _decode_row(value)))
+            except msgspec.DecodeError:
+                damaged_keys.append(sequence)
+        return rows, damaged_keys
+
+    def _append_row(self, row: _Row, value: bytes) -> None:
+        self._store.put(REPORT_TABLE, self.end_sequence, value)
         self._sensors.setdefault(row.report.sensor, _SensorState()).add_row(self.end_sequence, row)
         self.end_sequence += 1
 
     def _delete_row(self, sequence: int, sensor: int) -> None:
         self._store.delete(REPORT_TABLE, sequence, sequence + 1)
-        self._sensors[sensor].sequences.remove(sequence)
+        self._sensors[sensor].remove_row(sequence)

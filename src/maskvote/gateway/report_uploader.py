@@ -45,6 +45,12 @@ class ReportUploader:
         if self._attempt is not None and self._sent_contacts is None and self._timer is None:
             self._timer = self._host.clock.call_later(delay_s, self._send_upload)
 
+    def handle_message(self, message: UploadRequest | UploadReceipt) -> None:
+        if isinstance(message, UploadRequest):
+            self.handle_request(message)
+        else:
+            self.handle_receipt(message)
+
     def handle_request(self, request: UploadRequest) -> None:
         """A node with an empty disk, or one that asks again within a session, also gets all contacts."""
         sequence = self._queue.find_sequence(request.cursor)
@@ -53,14 +59,15 @@ class ReportUploader:
         self.stop_uploads()
         self._attempt = request.attempt
         self._urgent_cursors = dict.fromkeys(self._queue.list_urgent_sensors(), 0)
-        self._sequence = self._queue.stored_sequences[self._cloud] = sequence or 0
+        self._sequence = sequence or 0
+        self._queue.set_stored_sequence(self._cloud, self._sequence)
         self.schedule_upload()
 
     def handle_receipt(self, receipt: UploadReceipt) -> None:
         if receipt.attempt != self._attempt:
             return
         if receipt.is_stored:
-            self._queue.stored_sequences[self._cloud] = self._sequence
+            self._queue.set_stored_sequence(self._cloud, self._sequence)
         round_trip_s, self._sent_contacts = self._host.clock.get_time_s() - self._sent_s, None
         if self._sent_bytes >= SLOW_UPLOAD_SIZE_BYTES:
             self._is_slow = round_trip_s >= SLOW_ROUND_TRIP_S

@@ -43,6 +43,9 @@ class SkippedReports:
             self._rows[gateway] = _SkippedSensors(first, last, self._compute_key_checksum(first, last))
             self._store.put(SKIPPED_TABLE, gateway, msgspec.msgpack.encode(self._rows[gateway]))
 
+    def has_gateway(self, gateway: int) -> bool:
+        return gateway in self._rows
+
     def remove_gateway(self, gateway: int) -> None:
         self._rows.pop(gateway, None)
         self._store.delete(SKIPPED_TABLE, gateway, gateway + 1)
