@@ -112,7 +112,7 @@ class _SensorState:
         del self.sequences[index], self.first_numbers[index], self.end_numbers[index]
 
     def find_first_rows(self, numbers: range) -> list[int]:
-        """Return the sequence number of the journal's earliest row with each of `numbers`, without repeats."""
+        """Return the sequence number of the journal's earliest row with each of `numbers`, once each."""
         missing, sequences = set(numbers), list[int]()
         for sequence, first, end in zip(self.sequences, self.first_numbers, self.end_numbers, strict=True):
             if first < numbers.stop and end > numbers.start and sequence >= self.journal_sequence:
