@@ -141,6 +141,7 @@ class ReportQueue:
             self._stored_sequences = msgspec.msgpack.decode(
                 headers[STORED_SEQUENCES_KEY], type=dict[str, int]
             )
+        self._is_write_scheduled = False
         self._load_rows()
         self.boot_id = host.get_random_bytes(BOOT_ID_SIZE_BYTES)
         self._boots = [*header.boots, QueueCursor(self.boot_id, self.end_sequence)][-MAX_BOOT_COUNT:]
@@ -174,9 +175,16 @@ class ReportQueue:
         Raises ValueError, and changes nothing, if the report exceeds a limit of ForwardedReport.
         """
         state = self._sensors.setdefault(forwarded.sensor, _SensorState())
-        numbers = report.first_number, report.first_number + len(report.batches)
-        summary = report.stamp.boot, state.compute_suspect_bits(report), _compute_checksums(report)
-        row = _Row(forwarded, now_s, report.journal_id, *numbers, *summary)
+        row = _Row(
+            forwarded,
+            now_s,
+            report.journal_id,
+            report.first_number,
+            report.first_number + len(report.batches),
+            report.stamp.boot,
+            state.compute_suspect_bits(report),
+            _compute_checksums(report),
+        )
         value = _encode_row(row)
         # A conflicting report is stored too, since the sensor may doubt the receipt.
         is_conflict = self._is_conflict(state, report, row.checksums)
