@@ -1,6 +1,7 @@
 """A record depends only on the set of its reports."""
 
 import random
+import zlib
 from functools import reduce
 from itertools import permutations
 
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from maskvote.cloud.reports import records
 from maskvote.cloud.reports.records import Record, merge_records
+from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.report_backhaul import MAX_TIME_S
 from maskvote.protocol.reports import Batch, BatchSource, HeldToken, Report, Stamp
 from tests.reports.report_harness import create_report
@@ -128,3 +130,66 @@ def test_a_batch_that_is_reported_again_under_another_key_counts_once(order, fir
     assert (stored.release, stored.received_s, stored.batch.score_bin) == (8, START_S, 90)
     expected = {stored: arrivals[0][0].batches[0]} if first_release < 8 else {}
     assert record.find_previous_scores(first_release) == expected
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("error_s", [-10 * 86400, 10 * 86400])
+def test_a_confirmed_arrival_replaces_an_unconfirmed_one(order, error_s):
+    arrivals = [
+        (create_report(0), START_S + error_s, None, 0, True, False),
+        (create_report(0), START_S, None),
+    ]
+    parts = [encode_arrivals([arrival]) for arrival in arrivals[::order]]
+    assert reduce(merge_records, parts) == encode_arrivals(arrivals[1:])
+
+
+def test_an_unconfirmed_arrival_of_long_ago_does_not_expire_its_report():
+    record = Record(encode_arrivals((create_report(day), START_S + 86400 * day, None) for day in range(95)))
+    record.add_report(create_report(95), START_S - 365 * 86400, None, is_confirmed=False)
+    assert Record(record.encode()).list_journals()[0].batches[-1].number == 95
+
+
+def test_the_late_report_of_a_replaced_device_does_not_make_its_journal_the_latest():
+    arrivals = [
+        (create_report(0, journal_id=b"new"), START_S, None, 0, True, True, START_S),
+        (create_report(0, journal_id=b"old"), START_S + 600, None, 0, True, True, START_S - 5),
+    ]
+    assert Record(encode_arrivals(arrivals)).list_journals()[-1].journal_id == b"new"
+
+
+@pytest.mark.parametrize(("reports_per_merge", "delay_s"), [(1, 0), (40, 0), (1, 5 * 86400)])
+def test_a_batch_keeps_its_times_when_its_anchors_exceed_their_limit(monkeypatch, reports_per_merge, delay_s):
+    """The sensor boots for each clip, so only its own anchors bound a batch."""
+    monkeypatch.setattr(records, "MAX_ANCHOR_COUNT", 32)
+    record = Record()
+    for number in range(120):
+        stamp, time_s = Stamp(number + 1, 15 * number), START_S + 900 * number
+        report = Report(b"jid", stamp, 0, number, (Batch(BatchSource.STAMPS, stamp, stamp, 1),))
+        record.add_report(replace(report, token=HeldToken(b"", stamp)), time_s + delay_s, time_s)
+        if (number + 1) % reports_per_merge == 0:
+            record = Record(record.encode())
+    (journal,) = record.list_journals(includes_archive=True)
+    _, dates = journal.date_batches(load_calendar(), START_S + 86400 * 9)
+    assert len(journal.tokens) == 32
+    assert [date.clip_times.earliest_s for date in dates] == [
+        START_S + 900 * index - 60 for index in range(120)
+    ]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_malformed_record_raises_value_error_or_can_be_read_and_merged(seed):
+    rng = random.Random(seed)
+    valid = encode_arrivals((*generate_arrival(rng), True, rng.random() < 0.5, 5) for _ in range(8))
+    for _ in range(100):
+        content = bytearray(zlib.decompress(valid, -zlib.MAX_WBITS))
+        content[rng.randrange(rng.choice([60, len(content)]))] ^= 1 << rng.randrange(8)
+        data = zlib.compress(
+            content[: rng.choice([None, rng.randrange(len(content))])], wbits=-zlib.MAX_WBITS
+        )
+        try:
+            record = Record(rng.choice([data, data, data[:-1], data + b"\x91"]))
+        except ValueError:
+            continue
+        record.list_journals(includes_archive=True)
+        record.find_previous_scores(1)
+        Record(merge_records(valid, data))

@@ -64,13 +64,17 @@ class QueueCursor(_Message, frozen=True):
 
 
 class ForwardedReport(_Message, frozen=True):
-    """A report as its sensor sent it. With `is_migrated`, `data` is an encoded MigratedState instead."""
+    """A report as its sensor sent it. With `is_migrated`, `data` is an encoded MigratedState instead.
+
+    `received_s` is the gateway's time of its receipt, or 0 if the cloud had yet to set that gateway's clock.
+    """
 
     sensor: _Uint32
     key_generation: _Uint16
     held_release: _Uint32
     data: Annotated[bytes, msgspec.Meta(max_length=MAX_REPORT_SIZE_BYTES)]
     is_migrated: bool = False
+    received_s: _Uint32 = 0
 
 
 class MigratedState(_Message, frozen=True):

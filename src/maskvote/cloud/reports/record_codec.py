@@ -1,0 +1,225 @@
+"""The stored form of a sensor's record: tables of uint32, packed as bit planes and compressed.
+
+A row of release 0.4.0 ends after the archive or the previous scores, and later ones add an extension. It is
+omitted if it has only zeros, so that equal facts have equal bytes whichever release has encoded them.
+"""
+
+import struct
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.protocol.reports import JOURNAL_ID_SIZE_BYTES, BatchSource
+
+Table = NDArray[np.uint32]
+
+# Each table of facts starts with an index into the origins, and ends with a Unix minute. IS_UNCONFIRMED says
+# that no second clock had confirmed that minute; it precedes TIME, so that a confirmed one sorts first.
+ORIGIN, IS_UNCONFIRMED, TIME = 0, -2, -1
+# The other columns of an anchor, which is a report's arrival or a token
+BOOT, MINUTES = 1, 2
+ANCHOR_KEY_LENGTH, ANCHOR_COLUMN_COUNT = 3, 5
+# The other columns of a batch. Four outcomes follow IS_UNCERTAIN, and TIME is its first arrival.
+NUMBER, SOURCE, START_BOOT, START_MINUTES, END_BOOT, END_MINUTES, CLIP_COUNT = range(1, 8)
+DECLARED_START_S, DECLARED_END_S, CLOCK_MINUTES = range(8, 11)
+RELEASE, REVISION, SCORE_BIN, POSITIVE_COUNT, IS_UNCERTAIN = range(11, 16)
+BATCH_KEY_LENGTH, BATCH_COLUMN_COUNT = 11, 22
+# The other columns of an archived batch, whose NUMBER is as above
+JOURNAL_ID, EARLIEST_S, LATEST_S, SPAN_S = 0, 2, 3, 4
+ARCHIVE_COLUMN_COUNT = 5
+
+MAX_DECOMPRESSED_SIZE_BYTES = 2**21  # twice that of a record at all of its limits
+
+_HEADER = struct.Struct("<BHHHH")  # the numbers of origins, batches, archived batches, arrivals and tokens
+_COUNT = struct.Struct("<H")  # of the previous scores
+_ORIGIN = struct.Struct(f"<{JOURNAL_ID_SIZE_BYTES}sH?I")  # an Origin and its rank
+_VALUE_TYPE = np.dtype("<i4")  # Arithmetic on it wraps.
+_BIT_VALUES = np.array([1 << bit for bit in range(8)], np.uint8)
+
+# (column, base column): a column is stored less one that predicts it.
+_Predictors = Sequence[tuple[int, int]]
+_PREVIOUS_PREDICTORS = (
+    (START_BOOT, END_BOOT),
+    (START_MINUTES, END_MINUTES),
+    (DECLARED_END_S, DECLARED_START_S),
+)
+_BATCH_PREDICTORS = (*_PREVIOUS_PREDICTORS, (TIME, END_MINUTES))
+_ANCHOR_PREDICTORS = ((TIME, MINUTES),)
+_ARCHIVE_PREDICTORS = ((LATEST_S, EARLIEST_S), (LATEST_S, SPAN_S))
+
+
+class Origin(NamedTuple):
+    """Reports are unverified while the log lacks the sensor's report key, as after an upgrade."""
+
+    journal_id: bytes
+    key_generation: int
+    is_verified: bool
+
+
+class Activity(NamedTuple):
+    """An origin's latest report: when a gateway received it, or 0, and a Lamport clock that breaks ties."""
+
+    received_s: int = 0
+    rank: int = 0
+
+
+@dataclass
+class RecordTables:
+    """The rows of each table ascend, and have distinct keys.
+
+    `previous` has the scores of the second highest release for some of the `batches`, with the TIME 0.
+    """
+
+    origins: dict[Origin, Activity]  # in the order of their indexes
+    batches: Table
+    previous: Table
+    arrivals: Table
+    tokens: Table
+    archive: Table
+
+    def list_tables(self) -> list[Table]:
+        return [self.batches, self.previous, self.arrivals, self.tokens, self.archive]
+
+    def is_equal(self, other: "RecordTables") -> bool:
+        return list(self.origins.items()) == list(other.origins.items()) and all(
+            own is theirs or own.tobytes() == theirs.tobytes()
+            for own, theirs in zip(self.list_tables(), other.list_tables(), strict=True)
+        )
+
+
+def create_empty_tables() -> RecordTables:
+    counts = [BATCH_COLUMN_COUNT] * 2 + [ANCHOR_COLUMN_COUNT] * 2 + [ARCHIVE_COLUMN_COUNT]
+    return RecordTables({}, *(np.zeros((0, count), np.uint32) for count in counts))
+
+
+def count_facts(data: bytes) -> int:
+    """Return the number of batches and anchors of an encoded record. 16 archived batches count as one."""
+    if not data:
+        return 0
+    header = zlib.decompressobj(-zlib.MAX_WBITS).decompress(data, _HEADER.size)
+    _, batch_count, archived_count, arrival_count, token_count = _HEADER.unpack(header)
+    return int(batch_count + arrival_count + token_count + archived_count // 16)
+
+
+def encode_tables(tables: RecordTables) -> bytes:
+    counts = map(len, (tables.batches, tables.archive, tables.arrivals, tables.tokens))
+    parts = [
+        _HEADER.pack(len(tables.origins), *counts),
+        *(_ORIGIN.pack(*origin, activity.rank) for origin, activity in tables.origins.items()),
+        _pack_facts(tables.batches, _BATCH_PREDICTORS),
+        _pack_facts(tables.arrivals, _ANCHOR_PREDICTORS),
+        _pack_facts(tables.tokens, _ANCHOR_PREDICTORS),
+        _pack_table(tables.archive.astype(_VALUE_TYPE), _ARCHIVE_PREDICTORS),
+    ]
+    flags = np.concatenate([tables.batches[:, IS_UNCONFIRMED], tables.arrivals[:, IS_UNCONFIRMED]])
+    extension = b"".join(activity.received_s.to_bytes(4, "little") for activity in tables.origins.values())
+    extension += np.packbits(flags).tobytes()
+    has_extension = any(extension)
+    if len(tables.previous) or has_extension:
+        parts += [_COUNT.pack(len(tables.previous)), _pack_facts(tables.previous, _PREVIOUS_PREDICTORS)]
+    return zlib.compress(b"".join(parts) + extension * has_extension, wbits=-zlib.MAX_WBITS)
+
+
+def decode_tables(data: bytes) -> tuple[RecordTables, bytes]:
+    """Return the tables, and the bytes that follow them in `data`. Raises ValueError."""
+    decompressor = zlib.decompressobj(-zlib.MAX_WBITS)
+    try:
+        content = decompressor.decompress(data, MAX_DECOMPRESSED_SIZE_BYTES)
+        if not decompressor.eof:
+            raise ValueError(f"it is truncated, or exceeds {MAX_DECOMPRESSED_SIZE_BYTES} bytes")
+        return _decode_content(content), decompressor.unused_data
+    except (zlib.error, struct.error, ValueError) as error:
+        raise ValueError(f"a sensor's record of {len(data)} bytes is malformed: {error}") from error
+
+
+def _decode_content(data: bytes) -> RecordTables:
+    origin_count, batch_count, archived_count, arrival_count, token_count = _HEADER.unpack_from(data)
+    offset = _HEADER.size + origin_count * _ORIGIN.size
+    origin_rows = list(_ORIGIN.iter_unpack(data[_HEADER.size : offset]))
+    batches, offset = _unpack_facts(data, offset, batch_count, BATCH_COLUMN_COUNT, _BATCH_PREDICTORS)
+    arrivals, offset = _unpack_facts(data, offset, arrival_count, ANCHOR_COLUMN_COUNT, _ANCHOR_PREDICTORS)
+    tokens, offset = _unpack_facts(data, offset, token_count, ANCHOR_COLUMN_COUNT, _ANCHOR_PREDICTORS)
+    archive, offset = _unpack_table(data, offset, archived_count, ARCHIVE_COLUMN_COUNT, _ARCHIVE_PREDICTORS)
+    previous, times_s = batches[:0], (0,) * origin_count
+    if offset < len(data):
+        (count,), offset = _COUNT.unpack_from(data, offset), offset + _COUNT.size
+        previous, offset = _unpack_facts(data, offset, count, BATCH_COLUMN_COUNT, _PREVIOUS_PREDICTORS)
+    if offset < len(data):
+        times_s = struct.unpack_from(f"<{origin_count}I", data, offset)
+        if any(packed := data[offset + 4 * origin_count :]):
+            flags = np.unpackbits(np.frombuffer(packed, np.uint8), count=batch_count + arrival_count)
+            batches[:, IS_UNCONFIRMED], arrivals[:, IS_UNCONFIRMED] = np.split(flags, [batch_count])
+    origins = {
+        Origin(*fields): Activity(time_s, rank)
+        for (*fields, rank), time_s in zip(origin_rows, times_s, strict=True)
+    }
+    if any(
+        len(table) and table[:, ORIGIN].max() >= len(origins)
+        for table in (batches, previous, arrivals, tokens)
+    ):
+        raise ValueError(f"a row's origin index exceeds origin_count={len(origins)}")
+    if batch_count and batches[:, SOURCE].max() >= len(BatchSource):
+        raise ValueError(f"a batch has the unknown source {batches[:, SOURCE].max()}")
+    return RecordTables(origins, batches, previous, arrivals, tokens, archive)
+
+
+def _pack_facts(rows: Table, predictors: _Predictors) -> bytes:
+    """IS_UNCONFIRMED is in the extension instead."""
+    table = rows[:, :TIME].astype(_VALUE_TYPE)
+    table[:, TIME] = rows[:, TIME]
+    return _pack_table(table, predictors)
+
+
+def _unpack_facts(
+    data: bytes, offset: int, row_count: int, column_count: int, predictors: _Predictors
+) -> tuple[Table, int]:
+    stored, offset = _unpack_table(data, offset, row_count, column_count - 1, predictors)
+    rows = np.zeros((row_count, column_count), np.uint32)
+    rows[:, :IS_UNCONFIRMED], rows[:, TIME] = stored[:, :TIME], stored[:, TIME]
+    return rows, offset
+
+
+def _pack_table(table: NDArray[np.int32], predictors: _Predictors) -> bytes:
+    """Return the first row, the median difference of two rows, and each deviation from that. Changes `table`.
+
+    The deviations are zigzag-coded, and ordered by column and bit, so that their unused bits are zero bytes.
+    """
+    if not len(table):
+        return b""
+    for column, base in predictors:
+        table[:, column] -= table[:, base]
+    if len(table) == 1:
+        return table.tobytes()
+    differences = np.ascontiguousarray((table[1:] - table[:-1]).T)  # by column
+    median = np.sort(differences)[:, differences.shape[1] // 2]
+    deviations = differences - median[:, None]
+    coded = (deviations << 1) ^ (deviations >> 31)
+    used_bits = np.bitwise_or.reduce(coded, axis=1).astype(_VALUE_TYPE).view(np.uint8)
+    planes = np.unpackbits(used_bits, bitorder="little").nonzero()[0]
+    bits = np.zeros((32 * len(coded), coded.shape[1]), np.uint8)
+    bits[planes] = (coded[planes >> 5] >> (planes & 31).astype(np.int32)[:, None]) & 1
+    return table[:1].tobytes() + median.astype(_VALUE_TYPE).tobytes() + np.packbits(bits).tobytes()
+
+
+def _unpack_table(
+    data: bytes, offset: int, row_count: int, column_count: int, predictors: _Predictors
+) -> tuple[Table, int]:
+    """Return the rows, and the offset after them."""
+    if not row_count:
+        return np.zeros((0, column_count), np.uint32), offset
+    values = np.frombuffer(data, _VALUE_TYPE, column_count * (row_count + (row_count > 1)), offset)
+    table = np.empty((row_count, column_count), np.int32)
+    table[0] = values[:column_count]
+    if row_count > 1:
+        bits = np.unpackbits(values[2 * column_count :].view(np.uint8)).reshape(4 * column_count, 8, -1)
+        coded_bytes = np.einsum("ijk,j->ik", bits, _BIT_VALUES)
+        coded = np.ascontiguousarray(coded_bytes.T).view("<u4")
+        table[1:] = ((coded >> 1) ^ -(coded & 1)).view(np.int32) + values[column_count : 2 * column_count]
+        table = table.cumsum(axis=0, dtype=np.int32)
+    for column, base in predictors:
+        table[:, column] += table[:, base]
+    return table.view(np.uint32), offset + values.nbytes

@@ -1,0 +1,120 @@
+"""Set operations on the tables of a record. None of them changes its arguments."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.reports.record_codec import (
+    ANCHOR_KEY_LENGTH,
+    BATCH_KEY_LENGTH,
+    EARLIEST_S,
+    IS_UNCONFIRMED,
+    JOURNAL_ID,
+    LATEST_S,
+    NUMBER,
+    ORIGIN,
+    RELEASE,
+    SPAN_S,
+    TIME,
+    Table,
+)
+
+Mask = NDArray[np.bool_]
+
+
+def build_sort_keys(table: Table) -> NDArray[np.bytes_]:
+    """Return one byte string for each row, which compares as the row's values do."""
+    return np.ascontiguousarray(table, ">u4").view(f"S{4 * table.shape[1]}").ravel()
+
+
+def sort_rows(table: Table) -> Table:
+    return table.take(build_sort_keys(table).argsort(kind="stable"), axis=0)
+
+
+def replace_origins(table: Table, indexes: list[int]) -> Table:
+    """Give the rows of origin i the origin `indexes[i]`, or drop them if that is -1."""
+    if indexes == list(range(len(indexes))):
+        return table
+    origins = np.array(indexes)[table[:, ORIGIN]]
+    kept = table[origins >= 0]
+    kept[:, ORIGIN] = origins[origins >= 0]
+    return sort_rows(kept)
+
+
+def merge_arrivals(held: Table, added: Table) -> Table:
+    """A stamp keeps its earliest confirmed arrival, or without one its earliest."""
+    table = sort_rows(np.concatenate([held, added]))
+    return table.compress(_mark_key_changes(table, ANCHOR_KEY_LENGTH)[:-1], axis=0)
+
+
+def merge_tokens(held: Table, added: Table) -> Table:
+    """A stamp keeps its latest token."""
+    table = sort_rows(np.concatenate([held, added]))
+    return table.compress(_mark_key_changes(table, ANCHOR_KEY_LENGTH)[1:], axis=0)
+
+
+def merge_batches(held: Table, added: Table, previous: list[Table]) -> tuple[Table, Table]:
+    """Return the batches with their highest scores, and the highest scores of a lower release.
+
+    A batch keeps its first arrival by the rule of `merge_arrivals`, whichever scores that report had.
+    """
+    table = sort_rows(np.concatenate([held, added]))
+    is_change = _mark_key_changes(table, BATCH_KEY_LENGTH)
+    if len(previous) == 1 and is_change.all():
+        return table, previous[0]
+    batches = table.compress(is_change[1:], axis=0)
+    arrivals = np.minimum.reduceat(join_columns(table, IS_UNCONFIRMED, TIME), is_change[:-1].nonzero()[0])
+    batches[:, IS_UNCONFIRMED], batches[:, TIME] = np.divmod(arrivals, 2**32)
+    candidates = np.concatenate([table.compress(~is_change[1:], axis=0), *previous])
+    candidates[:, IS_UNCONFIRMED:] = 0
+    candidates = sort_rows(select_previous_scores(candidates, batches))
+    return batches, candidates.compress(_mark_key_changes(candidates, BATCH_KEY_LENGTH)[1:], axis=0)
+
+
+def select_previous_scores(candidates: Table, batches: Table) -> Table:
+    """Return the `candidates` whose batch is in `batches` with the scores of a higher release."""
+    if not len(candidates) or not len(batches):
+        return candidates[:0]
+    keys, candidate_keys = (build_sort_keys(table[:, :BATCH_KEY_LENGTH]) for table in (batches, candidates))
+    rows = np.minimum(keys.searchsorted(candidate_keys), len(keys) - 1)
+    is_kept = (keys[rows] == candidate_keys) & (candidates[:, RELEASE] < batches[rows, RELEASE])
+    return candidates.compress(is_kept, axis=0)
+
+
+def merge_archives(held: Table, added: Table, max_count: int) -> Table:
+    """Of two rows for a batch, the narrower one wins, since its node had more anchors. The latest stay."""
+    if not len(added) or (len(held) == len(added) and np.array_equal(held, added)):
+        return held
+    table = np.concatenate([held, added])
+    widths_s = table[:, LATEST_S] - table[:, EARLIEST_S]
+    names = join_columns(table, JOURNAL_ID, NUMBER)
+    table = table[np.lexsort((table[:, SPAN_S], table[:, EARLIEST_S], widths_s, names))]
+    table = table[_mark_key_changes(table, NUMBER + 1)[:-1]]
+    return table[np.sort(table[:, LATEST_S].argsort(kind="stable")[-max_count:])]
+
+
+def mark_expired_rows(table: Table, first_time: int, max_count: int) -> Mask:
+    """Return which rows precede the minute `first_time`, or are not among the latest `max_count`."""
+    is_expired = table[:, TIME] < first_time
+    if len(table) > max_count:
+        is_expired[table[:, TIME].argsort(kind="stable")[:-max_count]] = True
+    return is_expired
+
+
+def mark_oldest_rows(table: Table, is_expired: Mask, divisor: int) -> Mask:
+    """Return the expired rows, the oldest other one, and the oldest 1 / `divisor` of the rest."""
+    is_oldest, expired_count = is_expired.copy(), np.count_nonzero(is_expired)
+    count = expired_count + 1 + (len(table) - expired_count) // divisor
+    is_oldest[table[:, TIME].argsort(kind="stable")[:count]] = True
+    return is_oldest
+
+
+def join_columns(table: Table, high: int, low: int) -> NDArray[np.uint64]:
+    """Return one value for each row, which compares as the pair of those columns does."""
+    return np.asarray(table[:, high].astype(np.uint64) << 32 | table[:, low])
+
+
+def _mark_key_changes(table: Table, key_length: int) -> Mask:
+    """Item i says whether the sorted rows i - 1 and i differ in their keys. It is True at both ends."""
+    keys, is_change = build_sort_keys(table[:, :key_length]), np.ones(len(table) + 1, np.bool_)
+    is_change[1:-1] = keys[1:] != keys[:-1]
+    return is_change
