@@ -29,7 +29,7 @@ def create_batch(letter, time_s, clip_count=1, source=BatchSource.IMPORT_WITH_AL
 class ScriptedSensor:
     def __init__(self, journal_id=b"one"):
         self.journal_id, self.batches, self.labels = journal_id, [], {}
-        self.boot = self.release = self.label_cursor = 0
+        self.boot = self.release = self.label_cursor = self.key_generation = 0
 
 
 class AlarmCluster(ReportCluster):
@@ -56,7 +56,8 @@ class AlarmCluster(ReportCluster):
         first_number = len(script.batches) if first_number is None else first_number
         batches = tuple(script.batches[first_number:][:64])
         report = Report(script.journal_id, Stamp(script.boot, 0), script.release, first_number, batches)
-        sections = {RequestSection.REPORT: encode_report(report, derive_report_key(sensor), script.release)}
+        key = derive_report_key(sensor, script.key_generation)
+        sections = {RequestSection.REPORT: encode_report(report, key, script.release)}
         request = FetchRequest(
             0, held_release=script.release, label_cursor=script.label_cursor, sections=sections
         )

@@ -1,0 +1,180 @@
+"""A DispatchCluster with the faults of the model test, and with what its nodes show in the model's terms."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from maskvote.cloud.dispatch.event_stream import EventStream
+from maskvote.cloud.field.tables import POLICY_PART, get_alarm_policy
+from maskvote.cloud.reports.backup_pages import export_pages, merge_pages
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import Change
+from maskvote.field.labels import get_label_values, resolve_labels
+from maskvote.field.night_calendar import DAY_S
+from maskvote.field.nights import THRESHOLD_BIN
+from maskvote.protocol.field_messages import LabelValue
+from tests.dispatch.dispatch_harness import DispatchCluster
+from tests.dispatch.reference_model import GROUP_RADIUS_M, AlarmName
+from tests.field.alarm_harness import MIDNIGHT_S, get_time_s
+from tests.reports.report_harness import restart_machines
+
+SETTLING_TIME_S = 12  # two sweeps of the fleet, and a reading of the clocks
+TABLES_AFTER_RELEASE_0_4 = ("alarm_checkpoints",)
+
+
+class VisibleState(NamedTuple):
+    """What an operator can read from one node, apart from the times at which it has logged events."""
+
+    rows: list
+    event_ids: list
+    labels: list
+
+
+class ModelCluster(DispatchCluster):
+    """At most one machine has a fault at a time. `end_fault` ends it."""
+
+    def __init__(self, positions_m):
+        self._clock_errors_s, self._undo_fault = {}, None
+        super().__init__(positions_m)
+        self._old_disks = {cloud.name: cloud.disk.take_snapshot() for cloud in self.clouds}
+
+    @property
+    def has_fault(self):
+        return self._undo_fault is not None
+
+    def set_time(self, day, hour=8):
+        self._offset_s = get_time_s(day, hour) - self.now_s
+        self._set_clocks()
+        self.wait_until_settled()
+
+    def _set_clocks(self):
+        for machine in self.servers:
+            machine.set_clock_offset(self._offset_s + self._clock_errors_s.get(machine.name, 0))
+
+    def wait_until_settled(self):
+        self.wait_for(lambda: all(self.get_node(i).field.monitor.is_ready for i in self.list_running()))
+        self.scheduler.run_for(SETTLING_TIME_S)
+
+    def list_running(self):
+        return [index for index, cloud in enumerate(self.clouds) if cloud.is_running]
+
+    def stop_cloud(self, index, disk):
+        """It returns with its `disk`: own, empty or old."""
+        cloud = self.clouds[index]
+        old_disk, self._old_disks[cloud.name] = self._old_disks[cloud.name], cloud.disk.take_snapshot()
+        cloud.kill() if disk == "own" else cloud.restore_disk(old_disk if disk == "old" else {})
+        self._undo_fault = cloud.boot
+
+    def pause_cloud(self, index):
+        self.clouds[index].pause()
+        self._undo_fault = self.clouds[index].resume
+
+    def shift_clock(self, server_index, error_days):
+        def correct_clock():
+            self._clock_errors_s = {}
+            self._set_clocks()
+
+        self._clock_errors_s = {self.servers[server_index].name: error_days * DAY_S}
+        self._set_clocks()
+        self._undo_fault = correct_clock
+
+    def end_fault(self):
+        if self._undo_fault is not None:
+            self._undo_fault()
+            self._undo_fault = None
+            self.wait_until_settled()
+
+    def restart_servers(self):
+        self.end_fault()
+        restart_machines(*self.servers)
+
+    def upgrade_clouds(self):
+        """Start all cloud nodes on the tables that release 0.4.0 has."""
+        self.end_fault()
+        for cloud in self.clouds:
+            tables = cloud.disk.take_snapshot()
+            cloud.restore_disk({name: tables[name] for name in tables.keys() - TABLES_AFTER_RELEASE_0_4})
+            self._old_disks[cloud.name] = cloud.disk.take_snapshot()
+        restart_machines(*self.clouds)
+
+    def restore_current_backup(self):
+        self.end_fault()
+        backup, pages = self.take_backup(), list(export_pages(self.leader.reports)[1])
+        for cloud in self.clouds:
+            cloud.restore_disk({})
+        restart_machines(*self.clouds)
+        self.scheduler.run_for(2)
+        list(merge_pages(self.clouds[0].node.reports, pages))
+        self.run_recovery(backup)
+
+    def rotate_key(self, sensor):
+        self.run_command(commands.RotateSensorKeys([self.sensors[sensor].name]), is_immediate=True)
+        self.reconfigure_sensors()
+        self.scripts[sensor].key_generation += 1
+
+    def set_revoked(self, sensor, is_revoked):
+        command_type = commands.RevokeSensors if is_revoked else commands.ReinstateSensors
+        self.run_command(command_type([self.sensors[sensor].name]))
+
+    def set_threshold(self, threshold):
+        """Commit the rule, as the leader does after a derivation."""
+
+        def build_change(state):
+            policy = get_alarm_policy(state)
+            rule = replace(policy.rule, threshold_bin=THRESHOLD_BIN + threshold)
+            return Change({POLICY_PART: replace(policy, rule=rule)})
+
+        results = []
+        self.leader.submit_change(build_change, results.append)
+        self._wait_for_result(results)
+
+    def list_events(self, cloud=None):
+        node = self.get_node(cloud)
+        stream = EventStream(node.dispatch.take_snapshot(), node.state.next_fleet.get_districts())
+        return stream.read_page(None, 10_000, GROUP_RADIUS_M, True).events
+
+    def parse_name(self, alarm_id):
+        """Return None for a silence."""
+        sensor, number = alarm_id.removeprefix(self.prefix).split("-")
+        return None if number[0] == "s" else AlarmName(int(sensor), int(number.lstrip("g").split("r")[0]))
+
+    def find_id(self, name, is_group=False):
+        """Return the ID for `run_action`, which names the restore that has preceded the alarm, if any."""
+        ids = (event.alarm_id for event in self.list_events() if self.parse_name(event.alarm_id) == name)
+        text = next(ids, f"{name.sensor}-{name.number}").removeprefix(self.prefix)
+        return text.replace("-", "-g") if is_group else text
+
+    def read_state(self, cloud=None):
+        rows, labels = self.list_alarms(cloud).alarms, resolve_labels(self.take_snapshot(cloud).labels)
+        return VisibleState(
+            [replace(row, is_current=True) for row in rows],
+            sorted(event.id for event in self.list_events(cloud)),
+            labels[["sensor", "start_s", "end_s", "value"]].tolist(),
+        )
+
+    def read_histories(self, cloud):
+        """Return each alarm's states, less revocations and reinstatements; its actions; and its group."""
+        states, actions, groups = defaultdict(list), defaultdict(list), {}
+        for event in self.list_events(cloud):
+            if (name := self.parse_name(event.alarm_id)) is None:
+                continue
+            groups[name] = self.parse_name(event.group_id)
+            if event.cause is None:
+                actions[name].append(event.type)
+            elif event.cause != "revocation" and states[name][-1:] != [event.type]:
+                states[name].append(event.type)
+        return dict(states), dict(actions), groups
+
+    def read_labels(self, cloud, sensor, clips_h):
+        times_s = MIDNIGHT_S + 3600 * np.array(clips_h, np.int64)
+        values = get_label_values(self.take_snapshot(cloud).labels, np.full(len(clips_h), sensor), times_s)
+        return [LabelValue(value).name.lower() for value in values.tolist()]
+
+    def read_nights(self, cloud, sensor):
+        """Return (number, score, is_uncertain, clip count) for each night that the node has stored."""
+        return [
+            (n.number - MIDNIGHT_S // DAY_S, n.score_bin - THRESHOLD_BIN, n.is_uncertain, n.clip_count)
+            for n in self.get_node(cloud).dispatch.records.read_nights(sensor).nights
+        ]
