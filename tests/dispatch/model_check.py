@@ -11,20 +11,17 @@ import sys
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass, field
-from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from maskvote.cloud.field import calibration
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.field.nights import THRESHOLD_BIN
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 from tests.dispatch.dispatch_harness import format_day
-from tests.dispatch.model_cluster import ModelCluster
+from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
 from tests.dispatch.reference_model import AlarmName, FleetModel, Night, RefusedError, Repair
 from tests.field.alarm_harness import get_time_s
 
@@ -66,17 +63,6 @@ class Recorder:
     letter: str
     unsent: list[tuple[int, str]]
     first_batches: list[int] = field(default_factory=list)
-
-
-@contextmanager
-def keep_committed_rule():
-    """The threshold is an input of the model, so no derivation may change it."""
-
-    def derive_policy(policy, histories, districts, district_count, labels, model, *_):
-        return replace(policy, release_number=model.version)
-
-    with patch.object(calibration, "derive_policy", derive_policy):
-        yield
 
 
 def create_batch(letter, night_number, clips_h):
@@ -356,7 +342,7 @@ class ModelCheck:
 
 def check_seed(seed):
     """Return the description of the first difference, or None."""
-    with keep_committed_rule():
+    with patch_cloud_nodes():
         check = ModelCheck(seed)
         try:
             check.run_operations()

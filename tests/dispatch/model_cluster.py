@@ -1,12 +1,16 @@
 """A DispatchCluster with the faults of the model test, and with what its nodes show in the model's terms."""
 
 from collections import defaultdict
+from contextlib import contextmanager
 from typing import NamedTuple
+from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
 
+from maskvote.cloud.dispatch import verdicts
 from maskvote.cloud.dispatch.event_stream import EventStream
+from maskvote.cloud.field import calibration, monitor
 from maskvote.cloud.field.tables import POLICY_PART, get_alarm_policy
 from maskvote.cloud.reports.backup_pages import export_pages, merge_pages
 from maskvote.cloud.state import commands
@@ -20,8 +24,24 @@ from tests.dispatch.reference_model import GROUP_RADIUS_M, AlarmName
 from tests.field.alarm_harness import MIDNIGHT_S, get_time_s
 from tests.reports.report_harness import restart_machines
 
-SETTLING_TIME_S = 12  # two sweeps of the fleet, and a reading of the clocks
+SWEEP_INTERVAL_S = 1.0  # of the fleet and of the closed alarms; shorter than in production, for speed
+SETTLING_TIME_S = 4.5  # a reading of the clocks, two sweeps, and an exchange of the tables
 TABLES_AFTER_RELEASE_0_4 = ("alarm_checkpoints",)
+
+
+@contextmanager
+def patch_cloud_nodes():
+    """Enclose each use of a ModelCluster in it. The threshold is an input, so no derivation changes it."""
+
+    def derive_policy(policy, histories, districts, district_count, labels, model, *_):
+        return replace(policy, release_number=model.version)
+
+    with (
+        patch.object(calibration, "derive_policy", derive_policy),
+        patch.object(monitor, "SWEEP_INTERVAL_S", SWEEP_INTERVAL_S),
+        patch.object(verdicts, "SWEEP_INTERVAL_S", SWEEP_INTERVAL_S),
+    ):
+        yield
 
 
 class VisibleState(NamedTuple):
@@ -116,7 +136,7 @@ class ModelCluster(DispatchCluster):
 
     def set_revoked(self, sensor, is_revoked):
         command_type = commands.RevokeSensors if is_revoked else commands.ReinstateSensors
-        self.run_command(command_type([self.sensors[sensor].name]))
+        self.run_command(command_type([self.sensors[sensor].name]), is_immediate=not is_revoked)
 
     def set_threshold(self, threshold):
         """Commit the rule, as the leader does after a derivation."""

@@ -99,7 +99,9 @@ def test_a_replaced_device_ends_the_old_alarm_and_starts_a_new_one():
     cluster.set_time(6)
     cluster.scripts[0] = ScriptedSensor(b"two")
     cluster.report_nights(0, "QQQLLL", last_day=6)
-    assert_histories(cluster, ["1 leak", "1 clear", "2 leak"])
+    assert_histories(
+        cluster, ["1 leak", "s1 silent no_contact", "1 clear", "2 leak", "s1 clear reports_resumed"]
+    )
     assert (cluster.get_alarm().start_s, cluster.get_alarm().label) == (get_time_s(4), None)
 
 
@@ -115,7 +117,7 @@ def test_a_new_journal_of_the_same_clips_repeats_no_alarm():
     ("letters", "expected"),
     [
         ("LLL", ["1 leak", "1 clear revocation", "1 leak"]),
-        ("Q     ", ["s1 silent no_recordings", "s1 clear revocation", "s2 silent no_recordings"]),
+        ("Q     ", ["s1 silent no_recordings", "s1 clear revocation", "s1 silent no_recordings"]),
     ],
 )
 def test_the_history_has_a_revocation_and_a_reinstatement(letters, expected):
@@ -135,8 +137,8 @@ def test_the_history_has_each_start_and_end_of_silence():
     cluster.report_nights(0, "QQQ", last_day=3)
     cluster.set_time(9)
     cluster.report_nights(0, "LLL", last_day=9)
-    silent_events = ["s1 silent no_contact", "s1 clear reports_resumed", "s2 silent no_contact", "s2 clear"]
-    assert_histories(cluster, [*silent_events, "1 leak"])
+    silent_events = ["s1 silent no_contact", "s1 clear reports_resumed", "s2 silent no_contact"]
+    assert_histories(cluster, [*silent_events, "1 leak", "s2 clear reports_resumed"])
 
 
 def test_a_node_that_was_down_for_days_lists_no_working_sensor_as_silent():

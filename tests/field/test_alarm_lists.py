@@ -92,14 +92,14 @@ def test_an_import_without_alarms_is_evaluated_and_raises_none():
     assert (cluster.list_history(), cluster.evaluate_fleet().clip_count) == ([], 8)
 
 
-def test_nights_counts_those_with_clips_and_each_sensor_counts_once():
+def test_nights_counts_those_with_clips_and_a_silence_is_a_second_alarm():
     cluster = AlarmCluster()
     cluster.report_nights(0, "QL LL  L")
     cluster.set_time(9)
     alarm, view = cluster.get_alarm(), cluster.list_alarms()
     assert (alarm.state, alarm.night_count, alarm.note) == ("leak", 4, "no radio contact")
-    assert (view.leak_count, view.silent_count) == (1, 2)
-    assert [row.state for row in view.alarms] == ["leak", "silent", "silent"]
+    assert (view.leak_count, view.silent_count) == (1, 3)
+    assert [row.state for row in view.alarms] == ["leak", "silent", "silent", "silent"]
 
 
 @pytest.mark.parametrize(

@@ -232,7 +232,7 @@ def test_labels_that_a_gateway_forges_under_the_right_cursor_are_never_used():
 
     relay.find_label_page = find_forged_page
     field.import_labels((0, 6, 7, 2))
-    field.wait_until(lambda: field.list_events("labels_rejected") and any(field.get_labels(0)))
+    field.wait_until(lambda: field.list_events("labels_rejected") and field.list_events("labels_received"))
     assert (field.get_labels(0), len(field.list_events("labels_received"))) == ([0] * 6 + [2, 2], 1)
     field.hear_nights(0, True)
     field.replace_gateway(0)

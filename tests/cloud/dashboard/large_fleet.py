@@ -24,8 +24,8 @@ DRIFT_INDEX, UNCOVERED_INDEX = 300, 399
 def create_snapshot():
     """200 sensors have a leak alarm, 20 an uncertain one, and 40 are silent."""
     districts = np.repeat(np.arange(len(DISTRICT_NAMES)), DISTRICT_SIZE)
-    summaries, contacts, alarms = (
-        np.zeros(len(districts), row) for row in (SUMMARY_ROW, CONTACT_ROW, LATEST_EVENT_ROW)
+    summaries, contacts, alarms, silences = (
+        np.zeros(len(districts), row) for row in (SUMMARY_ROW, CONTACT_ROW, *[LATEST_EVENT_ROW] * 2)
     )
     contacts["contact_s"], start_s = TIME_S, TIME_S - 3 * NIGHT_LENGTH_S
     contacts["release"] = summaries["release"] = RELEASE_NUMBER
@@ -36,7 +36,8 @@ def create_snapshot():
     contacts["contact_s"][2::500] -= 5 * NIGHT_LENGTH_S
     alarms["number"], alarms["score_bin"], alarms["start_s"] = 1, THRESHOLD_BIN + 20, start_s
     alarms["state"][::100], alarms["state"][1::1000] = AlarmState.LEAK, AlarmState.UNCERTAIN
-    alarms["state"][2::500], alarms["start_s"][2::500] = AlarmState.SILENT, contacts["contact_s"][2::500]
+    silences["number"], silences["start_s"] = 1, contacts["contact_s"]
+    silences["state"][2::500] = AlarmState.SILENT
     leak_events = encode_events([AlarmEvent(False, 1, 1, start_s, 1, AlarmState.LEAK)])
     return FieldSnapshot(
         time_s=TIME_S,
@@ -45,10 +46,12 @@ def create_snapshot():
         district_names=DISTRICT_NAMES,
         rosters=list(np.arange(len(districts)).reshape(-1, DISTRICT_SIZE)),
         districts=districts,
+        home_districts=districts,
         strata=np.zeros(len(districts), np.uint8),
         summaries=summaries,
         contacts=contacts,
         latest_events=alarms,
+        latest_silences=silences,
         label_entries=np.zeros(len(districts), np.uint32),
         encoded_events=dict.fromkeys(range(0, len(districts), 100), leak_events),
         labels=np.zeros(0, LABEL_ROW),

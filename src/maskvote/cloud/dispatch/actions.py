@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from maskvote.cloud.dispatch.alarm_keys import Keys, find_keys, take_values
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import Outcome
-from maskvote.protocol.field_messages import Rows
+from maskvote.protocol.field_messages import MAX_TIME_S, Rows
 
 ROWS_PART, DETAILS_PART = "action_rows1", "action_details1"
 
@@ -108,14 +108,30 @@ class ActionTable:
         return np.frombuffer(self.data, ACTION_ROW)
 
     @cached_property
+    def _order(self) -> NDArray[np.intp]:
+        """The rows by alarm, and in order within each."""
+        return np.argsort(self.rows["key"], kind="stable")
+
+    @cached_property
     def latest_indexes(self) -> NDArray[np.intp]:
         """The last row of each alarm, by ascending key."""
-        order = np.argsort(self.rows["key"], kind="stable")
-        return order.compress(np.diff(self.rows["key"][order], append=-1))
+        return self._order.compress(np.diff(self.rows["key"][self._order], append=-1))
 
     @cached_property
     def latest_rows(self) -> Rows:
         return self.rows.take(self.latest_indexes)
+
+    @cached_property
+    def closed_times_s(self) -> NDArray[np.uint32]:
+        """By row: since when its alarm has been closed, or MAX_TIME_S. No correction or verdict moves it."""
+        keys, statuses, times_s = (self.rows[name][self._order] for name in ("key", "status", "time_s"))
+        is_closed = statuses == Status.CLOSED
+        is_first = (np.diff(keys, prepend=-1) != 0) | np.diff(is_closed, prepend=False)
+        closed_times_s = np.empty(len(keys), np.uint32)
+        closed_times_s[self._order] = np.where(
+            is_closed, times_s[is_first][is_first.cumsum() - 1], MAX_TIME_S
+        )
+        return closed_times_s
 
     def find_latest_indexes(self, keys: Keys) -> NDArray[np.intp]:
         """Return the last row of each alarm, or -1."""

@@ -1,8 +1,8 @@
 """Groups the alarms that probably hear one leak (journal/dispatch.md).
 
-Two alarms are linked if their sensors are within a radius, and both were open at the same time. A group is a
-connected component, named after its first alarm. Ended alarms keep their links, so no group splits or gets
-another name when one ends. It is a pure function of replicated data, so all cloud nodes agree.
+Two sensors' alarms are linked if they are within a radius, and both were open and unclosed at the same time.
+A group is a connected component, named after its first alarm. Ended alarms keep their links, so no group
+splits or gets another name when one ends. It is a pure function of replicated data, so all cloud nodes agree.
 """
 
 import numpy as np
@@ -11,9 +11,9 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
-from maskvote.cloud.dispatch.actions import Status
 from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, SILENCE_BIT, Keys, find_keys, take_values
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
+from maskvote.protocol.field_messages import MAX_TIME_S
 
 EARTH_RADIUS_M = 6_371_009
 # An alarm with more neighbors has no link, since the pairs grow quadratically. Its position is a placeholder.
@@ -40,12 +40,13 @@ def find_first_alarms(snapshot: DispatchSnapshot, targets: Indexes, radius_m: fl
     located = np.flatnonzero(~np.isnan(points_m[:, 0]) & (spans.keys & SILENCE_BIT == 0))
     if not len(located) or radius_m <= 0:
         return first_indexes
-    rows, actions = snapshot.actions.rows, snapshot.actions.find_latest_indexes(spans.keys[located])
-    opened_s, ended_s = spans.opened_s[located], spans.ended_s[located]
-    is_closed = take_values(rows["status"], actions) == Status.CLOSED
-    ended_s = np.where(is_closed, np.minimum(ended_s, take_values(rows["time_s"], actions)), ended_s)
+    keys, actions = spans.keys[located], snapshot.actions
+    closed_s = take_values(actions.closed_times_s, actions.find_latest_indexes(keys), MAX_TIME_S)
+    opened_s, ended_s = spans.opened_s[located], np.minimum(spans.ended_s[located], closed_s)
     frontier = np.flatnonzero(np.isin(located, targets))
     links = _find_links(points_m[located], opened_s, np.maximum(opened_s, ended_s), frontier, radius_m)
+    # One late report can end an alarm and start its sensor's next one, within the same second.
+    links = links[:, np.not_equal(*(keys[links] >> SENSOR_SHIFT))]
     graph = coo_array((np.ones(links.shape[1], np.bool_), tuple(links)), shape=(len(located),) * 2)
     _, components = connected_components(graph, directed=False)
     order = np.argsort(opened_s, kind="stable")

@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from maskvote.cloud.commands.fleet import find_sensors
 from maskvote.cloud.dispatch.actions import get_actions
-from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, format_key, parse_id
-from maskvote.cloud.dispatch.closures import AlarmFacts, parse_repair_time
+from maskvote.cloud.dispatch.alarm_keys import format_key, parse_id
+from maskvote.cloud.dispatch.closures import parse_repair_time
+from maskvote.cloud.dispatch.facts import AlarmFacts
 from maskvote.cloud.dispatch.records import AlarmRecords
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.dispatch.targets import find_targets
@@ -80,10 +81,7 @@ class DispatchService:
 
     def read_facts(self, context: CommandContext, key: int) -> AlarmFacts:
         """It takes up to 5 ms for a closure."""
-        if not isinstance(context.command, CloseAlarms):
-            return self.records.read_facts(key, [])
-        history = self.records.read_nights(key >> SENSOR_SHIFT)
-        return self.records.read_facts(key, history.nights + history.pending)
+        return self.records.read_facts(key, has_nights=isinstance(context.command, CloseAlarms))
 
     def build_parts(self, context: CommandContext, facts: dict[int, AlarmFacts]) -> dict[str, object]:
         """Return the parts of the log's next entry. `facts` is by alarm."""

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from maskvote.cloud.dispatch.actions import Action, ActionKind, Closure, Status
 from maskvote.cloud.dispatch.alarm_keys import SILENCE_BIT
-from maskvote.cloud.dispatch.closures import AlarmFacts, plan_labels
+from maskvote.cloud.dispatch.closures import plan_labels
+from maskvote.cloud.dispatch.facts import AlarmFacts
 from maskvote.cloud.state.commands import AssignAlarms, CloseAlarms, DispatchCommand, ReopenAlarms
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import NightCalendar
@@ -83,6 +84,7 @@ def _close_alarm(context: CommandContext, command: CloseAlarms, action: Action, 
         kind=ActionKind.CLOSED,
         status=Status.CLOSED,
         is_urgent=False,
-        awaits_verdict=repair_range_s is not None,
+        # The nights after the repair belong to the next alarm if that began before it.
+        awaits_verdict=repair_range_s is not None and repair_range_s[1] <= facts.next_start_s,
         details=replace(details, labels=plan_labels(details, facts, context.calendar, context.now_s)),
     )

@@ -11,6 +11,7 @@ from maskvote.cloud.dispatch.closures import find_verdict
 from maskvote.cloud.dispatch.records import AlarmRecords
 from maskvote.cloud.field.calibration import NoChangeError
 from maskvote.cloud.field.derivation import SensorDeriver
+from maskvote.cloud.field.summaries import OUTDATED
 from maskvote.cloud.field.tables import get_calendar
 from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.rounds.proposer import Proposer
@@ -20,7 +21,6 @@ from maskvote.runtime.host import Host, Timer
 
 SWEEP_INTERVAL_S, STEP_DELAY_S = 2.0, 0.005
 CHECKS_PER_STEP, VERDICTS_PER_ENTRY = 2, 64  # A check takes up to 5 ms.
-_SUMMARY_FIELDS = ("night", "due_s", "release", "alarm_night_count", "last_bin", "settings_id")
 
 
 class VerdictWatcher:
@@ -38,6 +38,7 @@ class VerdictWatcher:
         self._committed, self._shown = ActionTable(), ActionTable()
         self._pending: dict[int, tuple[int, Action]] = {}  # by alarm: the row of its closure, and the verdict
         self._checked_inputs: set[bytes] = set()
+        self._checked_rule: object = None
         self._queue: dict[int, None] = {}  # an ordered set of alarms
         self._timer: Timer | None = None
         self._is_proposing = False
@@ -88,6 +89,7 @@ class VerdictWatcher:
     def _list_changed_alarms(self) -> dict[int, None]:
         """Return the closed alarms that can still get a verdict, and whose inputs are new, latest first."""
         rows, indexes = self._committed.latest_rows, self._committed.latest_indexes
+        policy = self._deriver.get_policy()
         sensors, latest_events = rows["key"] >> SENSOR_SHIFT, self._deriver.history.get_latest_events()
         events = latest_events.take(sensors, mode="clip")
         is_open = (events["number"] == rows["key"] & NUMBER_MASK) & (events["state"] > 0)
@@ -96,10 +98,11 @@ class VerdictWatcher:
             is_closed & (is_open | rows["awaits_verdict"]) & (sensors < len(latest_events))
         )
         selected = selected[np.argsort(-indexes[selected])]
-        summaries = self._deriver.summaries.get_rows().take(sensors[selected])
-        columns = indexes[selected], events["state"][selected], *(summaries[name] for name in _SUMMARY_FIELDS)
+        columns = indexes[selected], self._deriver.get_update_counts()[sensors[selected]]
         inputs = np.column_stack(columns).view(f"V{8 * len(columns)}").ravel().tolist()
         checked, self._checked_inputs = self._checked_inputs, set(inputs)
+        previous_rule, self._checked_rule = self._checked_rule, (policy.rule, policy.offsets)
+        checked = checked if previous_rule == self._checked_rule else set()
         pairs = zip(rows["key"][selected].tolist(), inputs, strict=True)
         return {key: None for key, value in pairs if value not in checked}
 
@@ -107,7 +110,10 @@ class VerdictWatcher:
         index = int(self._committed.find_latest_indexes(np.array([key]))[0])
         if key in self._pending or index < 0 or self._committed.rows["status"][index] != Status.CLOSED:
             return
-        facts = self._records.read_facts(key, self._records.read_nights(key >> SENSOR_SHIFT).nights)
+        # The events must include the nights. The sensor's update will queue the alarm again.
+        if self._deriver.summaries.get_rows()["due_s"][key >> SENSOR_SHIFT] == OUTDATED:
+            return
+        facts = self._records.read_facts(key)
         closure, now_s = self._committed.read_action(index), self._reports.clock.get_time_s()
         if facts.events and (verdict := find_verdict(closure, facts, get_calendar(self._state), now_s)):
             self._set_pending(self._pending | {key: (index, verdict)})

@@ -3,6 +3,9 @@
 The label table holds only the outcome of all writes. This table lets a closure be undone exactly. Its rows
 are in the order of their writing. An import is final, so it hides all earlier rows in its range. A time is
 *covered* if a closure's row follows the last imported row there, which then holds the value beneath.
+
+A repair's verdict writes its labels later, but they rank with the closure: over earlier imports, and under
+later ones. So the closure adds a *reservation*, which covers the time after the repair and changes no label.
 """
 
 from collections.abc import Collection
@@ -16,8 +19,10 @@ from maskvote.protocol.field_messages import LABEL_ROW, LabelValue, Rows
 
 CLOSURE_LABELS_PART = "closure_labels1"
 # `entry` and the alarm's `number` identify a sensor's closure, and are 0 for an imported label.
-# A row with `is_fill` applies only where no earlier row has given a label.
+# A row with `is_fill` is a reservation if its value is RESERVED. Otherwise it is a verdict's label for a
+# closure of 0.4.0, which has no reservation, and applies only where no earlier row has given a label.
 CLOSURE_LABEL_ROW = np.dtype([*LABEL_ROW.descr, ("number", "<u4"), ("is_fill", "?")])
+RESERVED = LabelValue.UNKNOWN
 
 Withdrawal = tuple[int, int, int, int]  # entry, sensor, number, and the LabelValue
 
@@ -39,29 +44,48 @@ def record_import(table: Rows, imported: Rows) -> Rows:
 def change_closures(
     table: Rows, labels: Rows, withdrawals: Collection[Withdrawal], added: Rows
 ) -> tuple[Rows, Rows]:
-    """Return the new table, and the LABEL_ROWs that give its effect. `labels` covers `added`'s sensors."""
+    """Return the new table, and the LABEL_ROWs that give its effect. `labels` covers `added`'s sensors.
+
+    The rows of `added` go to the position of their closure's reservation, if `table` has one.
+    """
     sensors = [*(withdrawal[1] for withdrawal in withdrawals), *added["sensor"].tolist()]
     indexes = np.flatnonzero(np.isin(table["sensor"], sensors))
     rows = table[indexes]
-    ranges = split_ranges(rows, added, labels)
+    ranges, positions = split_ranges(rows, added, labels), _find_reservations(rows, added)
+    inserted, appended, positions = added[positions >= 0], added[positions < 0], positions[positions >= 0]
+    inserted["is_fill"] = False
     was_covered = _resolve_ranges(rows, ranges)[0]
-    is_new = ~was_covered & (_find_rows(added, ranges) >= 0)
+    is_new = ~was_covered & (_find_rows(appended, ranges) >= 0)
     beneath = ranges[is_new]
     beneath["value"] = get_label_values(labels, beneath["sensor"], beneath["start_s"])
-    appended = np.concatenate([_convert_rows(beneath), added])
     owners = rows[["entry", "sensor", "number", "value"]].tolist()
-    is_withdrawn = np.array([owner in withdrawals for owner in owners], np.bool_)
-    ranges["value"] = _resolve_ranges(np.concatenate([rows[~is_withdrawn], appended]), ranges)[1]
-    return np.concatenate([np.delete(table, indexes[is_withdrawn]), appended]), ranges[was_covered | is_new]
+    withdrawn = indexes[np.array([owner in withdrawals for owner in owners], np.bool_)]
+    positions = indexes[positions] - np.searchsorted(withdrawn, indexes[positions])
+    table = np.insert(np.delete(table, withdrawn), positions, inserted)
+    table = np.concatenate([table, _convert_rows(beneath), appended])
+    ranges["value"] = _resolve_ranges(table[np.isin(table["sensor"], sensors)], ranges)[1]
+    return table, ranges[was_covered | is_new]
+
+
+def _find_reservations(rows: Rows, added: Rows) -> NDArray[np.intp]:
+    """Return for each of `added` the index in `rows` of its closure's reservation, or -1."""
+    fields, indexes = ["entry", "sensor", "number"], np.flatnonzero(_select_reservations(rows))
+    by_closure = dict(zip(rows[indexes][fields].tolist(), indexes.tolist(), strict=True))
+    return np.array([by_closure.get(closure, -1) for closure in added[fields].tolist()], np.intp)
+
+
+def _select_reservations(rows: Rows) -> NDArray[np.bool_]:
+    return np.asarray(rows["is_fill"] & (rows["value"] == RESERVED))
 
 
 def _resolve_ranges(rows: Rows, ranges: Rows) -> tuple[NDArray[np.bool_], NDArray[np.uint8]]:
     """Return whether each of `ranges` is covered, and its value. No bound of `rows` is inside a range."""
-    imports = _find_rows(rows, ranges, rows["entry"] == 0)
-    writes, fills = (_find_rows(rows, ranges, rows["is_fill"] == is_fill) for is_fill in (False, True))
+    is_covered = _find_rows(rows, ranges) > _find_rows(rows, ranges, rows["entry"] == 0)
+    writes = _find_rows(rows, ranges, ~rows["is_fill"])
+    fills = _find_rows(rows, ranges, rows["is_fill"] & ~_select_reservations(rows))
     values = np.append(rows["value"], np.uint8(LabelValue.UNKNOWN))
     is_filled = (fills > writes) & (values[writes] == LabelValue.UNKNOWN)
-    return np.maximum(writes, fills) > imports, values[np.where(is_filled, fills, writes)]
+    return is_covered, values[np.where(is_filled, fills, writes)]
 
 
 def _find_rows(rows: Rows, ranges: Rows, is_selected: NDArray[np.bool_] | None = None) -> NDArray[np.intp]:

@@ -63,6 +63,10 @@ class SummaryTable:
         self._get_chunk(sensor_count // CHUNK_ROW_COUNT)
         return self._rows[:sensor_count]
 
+    def get_stored_rows(self) -> Rows:
+        """Return `get_rows()` for at least the sensors with a stored row, without reading the log."""
+        return self._rows
+
     def mark_outdated(self, sensor: int) -> Rows:
         """Return the sensor's row."""
         rows = self._get_chunk(sensor // CHUNK_ROW_COUNT)[sensor % CHUNK_ROW_COUNT :][:1]
