@@ -2,12 +2,15 @@
 
 python -m tests.field.random_histories run {generated,stamps,stamps_once} FIRST_SEED END_SEED > results.jsonl
 python -m tests.field.random_histories summarize results.jsonl...
+
+`run_files` in place of `run` also copies, links, moves and imports clips, and reuses one name.
 """
 
 import json
 import logging
 import os
 import random
+import shutil
 import sys
 import tempfile
 import traceback
@@ -20,6 +23,7 @@ import pytest
 
 from maskvote.cloud.state import commands
 from maskvote.sensor.clip_import import import_clips
+from tests.field.file_operations import apply_random_operations
 from tests.field.recording_sensor import HOUR_S, INSTALLATION_HOUR, RecordingSensor
 from tests.field.test_forged_time import start_lying
 
@@ -86,13 +90,15 @@ def plan_next_wake(history, hour):
     return hour + min((other - hour - 0.001) % 24 + 0.001 for other in history.wakes[:2])
 
 
-def run_history(sensor, history, mode, rng):
+def run_history(sensor, history, mode, rng, file_rng=None):
     """A recorder that stamps its clips has power whenever it records, and imports old clips."""
     sensor.mode = mode if mode != "generated" else "once" if history.is_single else "scans"
     if history.is_gateway_down:
         sensor.cluster.gateways[1].kill()
     sensor.run_wake(INSTALLATION_HOUR, history.wakes[0])
     clip_count, previous_hour, stop_lying = 0, INSTALLATION_HOUR, None
+    name_count = 12 if history.storage == "ring" else len(history.clips)
+    has_frozen_clock = file_rng and mode != "generated" and file_rng.random() < 0.3
     for hour in sorted({*history.clips, *history.wakes}):
         is_upgraded = history.upgrade_hour is not None and previous_hour < history.upgrade_hour <= hour
         last_wake_hour = max((other for other in history.wakes if other < hour), default=hour)
@@ -107,8 +113,10 @@ def run_history(sensor, history, mode, rng):
         elif stop_lying:
             stop_lying()
         if hour in history.clips:
-            name = f"{clip_count % 12 if history.storage == 'ring' else clip_count}.wav"
+            name = f"{clip_count % name_count}.wav"
             error_s, clip_count = error_s * (history.stepped_clock != "sensor"), clip_count + 1
+            if has_frozen_clock:  # Each clip has the first one's name, and almost its file time.
+                name, error_s = "0.wav", file_rng.randrange(60) - round(hour * HOUR_S)
             sensor.record_clip(hour, history.clips[hour], error_s, name, plan_next_wake(history, hour))
             continue
         while history.late_clips and hour >= history.lie[0]:
@@ -119,8 +127,10 @@ def run_history(sensor, history, mode, rng):
             history.release_hour = None
             sensor.run_command(commands.RollBack(1))
         sensor.run_wake(hour, plan_next_wake(history, hour))
+        if file_rng:
+            apply_random_operations(sensor.directory, file_rng, imports_clips=mode != "generated")
         for path in list(sensor.directory.iterdir()) * (history.storage == "delete"):
-            path.unlink()
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
 def count_labels(sensor, hour, days_per_range):
@@ -128,7 +138,6 @@ def count_labels(sensor, hour, days_per_range):
     sensor.import_labels(int(hour) // 24 + 2, days_per_range)
     sensor.fetch_labels(hour)
     history, counts = sensor.process._history, Counter()
-    history.is_listed[:] = True
     margins = history.clips.analysis.features[:, 0, -1].astype(float)
     for name, margin, value in zip(history.clips.names, margins, history.get_label_values(), strict=True):
         if not name.startswith("old"):
@@ -138,16 +147,19 @@ def count_labels(sensor, hour, days_per_range):
     return counts
 
 
-def check_history(sensor, seed, mode, is_leak_continued):
+def check_history(sensor, seed, mode, is_leak_continued, changes_files=False):
     history, rng = generate_history(seed), random.Random(seed)
     if is_leak_continued:
         first_hour = min(hour for hour, letter in history.clips.items() if letter == "L")
         history.clips = {hour: "QL"[hour >= first_hour] for hour in history.clips}
-    run_history(sensor, history, mode, rng)
+    run_history(sensor, history, mode, rng, random.Random(f"files {seed}") if changes_files else None)
     states = sensor.list_states()
     if is_leak_continued:
         return {"missed_leaks": states[-1:] != ["LEAK"]}
     result = {"histories": 1, "wrong_lists": states != ["LEAK", "CLEAR"] * history.has_leak, "states": states}
+    if changes_files:
+        names = sensor.process._history.clips.names
+        result["wrong_clip_counts"] = sum(not name.startswith("old") for name in names) != len(history.clips)
     return (
         result
         | count_labels(sensor, history.wakes[-1] + 1, 7)
@@ -155,7 +167,7 @@ def check_history(sensor, seed, mode, is_leak_continued):
     )
 
 
-def run_seeds(mode, seeds):
+def run_seeds(mode, seeds, changes_files):
     """Fork for each run, so that the cluster starts only once."""
     logging.disable()
     with tempfile.TemporaryDirectory() as directory:
@@ -163,13 +175,13 @@ def run_seeds(mode, seeds):
         for seed, is_leak_continued in product(seeds, (False, True)):
             if not (process_id := os.fork()):
                 try:
-                    result = check_history(sensor, seed, mode, is_leak_continued)
+                    result = check_history(sensor, seed, mode, is_leak_continued, changes_files)
                 except Exception:
                     result = {"errors": 1, "states": traceback.format_exc()}
                 os.write(1, json.dumps({"seed": seed, **result}).encode() + b"\n")
                 os._exit(0)
             os.waitpid(process_id, 0)
-            for path in filter(Path.is_file, list(Path(directory).rglob("*"))):
+            for path in [path for path in Path(directory).rglob("*") if not path.is_dir()]:
                 path.unlink()
 
 
@@ -184,7 +196,7 @@ def summarize_results(paths):
 
 
 if __name__ == "__main__":
-    if sys.argv[1] == "run":
-        run_seeds(sys.argv[2], range(*map(int, sys.argv[3:])))
+    if sys.argv[1] in ("run", "run_files"):
+        run_seeds(sys.argv[2], range(*map(int, sys.argv[3:])), sys.argv[1] == "run_files")
     else:
         summarize_results(sys.argv[2:])

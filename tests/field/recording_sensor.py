@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from maskvote.cloud.state import commands
+from maskvote.errors import InputError
 from maskvote.model.assessment import Assessment
 from maskvote.model.features import FEATURE_COUNT, ClipAnalysis
 from maskvote.model.views import VIEW_COUNTS
@@ -33,6 +34,8 @@ TOKEN_DELAY_S = 1.2  # from a skip of the clocks until the gateways have a curre
 
 
 def analyze_file(path, feature_version):
+    if not path.exists():  # a dangling link
+        raise InputError(f"cannot read {path}")
     margin, level, usable_share = json.loads(path.read_text())
     features = np.full((1, VIEW_COUNTS[feature_version], FEATURE_COUNT), level, np.float32)
     features[..., -1] = margin
@@ -208,8 +211,8 @@ class RecordingSensor:
         for index in range(3):
             self.run_wake(hour + index, hour + index + 1)
         history = self.process._history
-        rows = zip(history.clips.names, history.get_label_values(), history.is_listed, strict=True)
-        return {name: int(value) for name, value, is_listed in rows if is_listed}
+        values = history.get_label_values()
+        return {name: int(values[row]) for name, row in history.listed_rows.items()}
 
     def list_alarm_events(self):
         self.cluster.scheduler.run_for(6)

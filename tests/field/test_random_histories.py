@@ -23,3 +23,10 @@ def test_unmeasured_clock_steps_cause_no_wrong_label(tmp_path, monkeypatch, seed
     result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", False)
     assert result["right_labels_of_1_days"]
     assert not any(count for name, count in result.items() if name.startswith("wrong"))
+
+
+@pytest.mark.parametrize(("mode", "seed"), [*(("stamps", seed) for seed in range(5)), ("generated", 1)])
+def test_copies_links_imports_and_reused_names_change_no_alarm_or_label(tmp_path, monkeypatch, mode, seed):
+    result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, mode, False, changes_files=True)
+    assert result["right_labels_of_1_days"]
+    assert not any(count for name, count in result.items() if name.startswith("wrong"))

@@ -1,5 +1,6 @@
 """The two explicit ways to hand a clip to a sensor: a stamp file and an import."""
 
+import hashlib
 import os
 import subprocess
 import sys
@@ -35,7 +36,8 @@ def test_an_import_keeps_file_times_and_neither_repeats_nor_overwrites_a_clip(tm
         subprocess.run(arguments, check=True, cwd=tmp_path)
     clips = sorted((tmp_path / "recordings").rglob("*.wav"))
     assert [(clip.read_text(), clip.stat().st_mtime, read_stamp(clip)) for clip in clips] == [
-        (content, 5000, b"import alarms\n") for content in ("first", "second")
+        (content, 5000, f"import alarms\n{hashlib.sha256(content.encode()).hexdigest()}\n".encode())
+        for content in ("first", "second")
     ]
 
 

@@ -37,7 +37,9 @@ def write_scores(files, model, path):
         yield from files.scan_directory()
         clips = local_clips.build_clip_set(files.listing, 2)
         result = yield from local_clips.score_clips(model, clips)
-        local_clips.write_scores(path, clips, result, model.version, [True] * len(clips.names))
+        local_clips.write_scores(
+            path, result, model.version, {name: row for row, name in enumerate(clips.names)}
+        )
 
     list(run_steps())
 

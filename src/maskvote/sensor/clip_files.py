@@ -51,6 +51,7 @@ def iterate_clip_files(root: Path, on_error: Callable[[str, OSError], None]) -> 
     above `root` is not followed.
     """
     visited, directories = {*map(str, root.parents)}, deque([(str(root), "")])
+    links: list[tuple[str, str]] = []
     while directories:
         directory, prefix = directories.popleft()
         if directory in visited:
@@ -68,7 +69,11 @@ def iterate_clip_files(root: Path, on_error: Callable[[str, OSError], None]) -> 
                 append = directories.append if entry.is_symlink() else directories.appendleft
                 append((path, f"{prefix}{entry.name}/"))
             elif entry.name.lower().endswith(CLIP_SUFFIXES):
-                yield path, prefix + entry.name
+                if entry.is_symlink():
+                    links.append((path, prefix + entry.name))
+                else:
+                    yield path, prefix + entry.name
+    yield from links
 
 
 def get_clip_time_s(name: str, modification_time_s: int) -> int:

@@ -1,10 +1,10 @@
 """What a sensor remembers of each clip: its arrival, its batch, and the features of recent deleted ones.
 
 A recorder may delete a clip at any time. Its batch, and what the sensor usually hears, must not change then,
-also when a later release scores them again.
+also when a later release scores them again. A clip counts once, however many copies and links it has.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator, Sequence
 from pathlib import Path
 from zlib import crc32
@@ -18,6 +18,7 @@ from maskvote.model.sound_history import HISTORY_LENGTH
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import (
     MAX_FILE_TIME_S,
+    NO_SCORE_BIN,
     UNKNOWN_STAMP,
     URGENT_BATCH_COUNT,
     Batch,
@@ -27,41 +28,35 @@ from maskvote.protocol.reports import (
 )
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import scan_intact_rows
-from maskvote.sensor import batching
+from maskvote.sensor import batching, rescoring
 from maskvote.sensor.batching import Arrival
+from maskvote.sensor.clip_records import (
+    MAX_WRITE_PAUSE_S,
+    ClipRecord,
+    RecordingId,
+    is_same_recording,
+    is_stamp_stale,
+    list_lookup_keys,
+)
 from maskvote.sensor.journal import DAY_MINUTES, Journal
 from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, compute_row_key
 from maskvote.sensor.reporter import Reporter
-from maskvote.sensor.stamp_files import IMPORT_STAMPS, compute_capture_age_s, read_stamp
+from maskvote.sensor.rescoring import ModelReleases
+from maskvote.sensor.stamp_files import compute_capture_age_s, get_import_source, is_capture_stamp, read_stamp
+from maskvote.sensor.votes import MAX_VOTE_CLIPS_PER_CLASS
 
-HISTORY_TABLE, VOTED_TIMES_KEY = "clip_history", 2**62  # above the key of any clip
+HISTORY_TABLE = "clip_history"
+VOTED_TIMES_KEY, MODEL_RELEASES_KEY = 2**62, 2**62 + 1  # above the key of any clip
 MAX_VOTED_CLIP_COUNT = 4096
-# A new release scores the batches of the alarm rule's nights again, and those that `evaluate` uses.
-RESCORED_NIGHT_COUNT, EVALUATED_NIGHT_COUNT, MAX_RESCORED_BATCH_COUNT = 16, 90, 256
 # Deleted clips are kept while their batch would be scored again, within these counts.
 MIN_KEPT_CLIP_COUNT, MAX_KEPT_CLIP_COUNT = 8 * HISTORY_LENGTH, 32768
 MAX_EARLY_BATCH_COUNT, EARLY_BATCH_WINDOW_MINUTES = 4, 720
-MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the same recording.
-
-
-class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """`stamp` is the content of its stamp file. `batch_number` is None while its batch is open.
-
-    `offset_s` is its position in that batch. `migrated_label` applies until a label page covers it.
-    """
-
-    file: ClipFile
-    arrival: Arrival
-    stamp: bytes = b""
-    journal_id: bytes = b""
-    batch_number: int | None = None
-    offset_s: int = 0
-    migrated_label: int = 0
 
 
 class ClipHistory:
-    """`clips` has the listed and the kept deleted clips, and all other sequences follow its order.
+    """`clips` has one row per recording, listed or deleted, and all other sequences follow its order.
 
+    `listed_rows` has the row of each file in the directory, by name.
     If `import_offset_s` is set, a journal's first scan imports its old clips, less that clock error.
     With `can_power_off`, a stamped clip is reported at once, since only a token of its own boot dates it.
     """
@@ -74,6 +69,8 @@ class ClipHistory:
         decode = msgspec.msgpack.Decoder(ClipRecord).decode
         rows = dict(scan_intact_rows(host.store, HISTORY_TABLE)[0])
         self._voted_times_s = np.frombuffer(rows.pop(VOTED_TIMES_KEY, b""), "<i8")
+        releases = rows.pop(MODEL_RELEASES_KEY, None)
+        self._releases = msgspec.msgpack.decode(releases, type=ModelReleases) if releases else ModelReleases()
         self._records = {key: decode(value) for key, value in rows.items()}
         self._listing: list[ListedClip] | None = None
         self.import_offset_s: int | None = None
@@ -84,20 +81,23 @@ class ClipHistory:
         """Record the result of a scan. It yields only before its first change."""
         if listing is self._listing:
             return
-        listed = {}
+        listed, new_stamps = {}, {}
         for file, value in listing:
             key = compute_row_key(f"{file.name}/{file.time_s}/{file.stamp}/{crc32(file.clip.features)}")
             listed[key] = file, value
+            if key not in self._records or self._records[key].file != file:
+                new_stamps[key] = read_stamp(self._directory / file.name)
             yield
         self._listing = listing
-        self._add_records(listed)
+        if new_stamps:
+            self._add_records(listed, new_stamps)
         self._prune_records(listed)
         self._build_arrays(listed)
 
     def get_label_values(self) -> NDArray[np.uint8]:
         """An imported label overrides labels.csv, which the operator cannot correct from afar."""
-        imported = np.array([self._get_imported_label(self._records[key]) for key in self._keys], np.uint8)
-        return np.where(self.is_listed & (imported != LabelValue.UNKNOWN), imported, self.clips.label_values)
+        imported = np.array(list(map(self._get_imported_label, self._list_row_records())), np.uint8)
+        return np.where(imported != LabelValue.UNKNOWN, imported, self.clips.label_values)
 
     def record_vote(self, rows: NDArray[np.intp]) -> None:
         """The labelled clips of `rows` no longer count in the outcomes, since a release trains on them."""
@@ -105,38 +105,52 @@ class ClipHistory:
         self._voted_times_s = np.union1d(self._voted_times_s, times_s)[-MAX_VOTED_CLIP_COUNT:].astype("<i8")
         self._host.store.put(HISTORY_TABLE, VOTED_TIMES_KEY, self._voted_times_s.tobytes())
 
-    def update_journal(self, release: int, scores: Sequence[tuple[int, bool]]) -> None:
-        """Add the batches that are due, and score recent ones again. `scores` are (bin, is_uncertain)."""
+    def update_journal(self, release: int, model_hash: bytes, scores: Sequence[tuple[int, bool]]) -> None:
+        """Add the batches that are due, and score recent ones again. `scores` are (bin, is_uncertain).
+
+        A batch keeps its scores until `model_hash` changes, since the retained clips may have changed.
+        """
         journal, rows_by_batch = self._journal, defaultdict[int | None, list[int]](list)
-        records = [self._records[key] for key in self._keys]
+        records = self._list_row_records()
         is_unused = ~np.isin(self.clips.times_s, self._voted_times_s)
         for row, record in enumerate(records):
             rows_by_batch[self._get_batch_number(record)].append(row)
+            if record.earlier_batch_number is not None and record.journal_id == journal.journal_id:
+                rows_by_batch[record.earlier_batch_number].append(row)
+        if (releases := self._releases.add_release(release, model_hash)) != self._releases:
+            self._releases = releases
+            self._save_releases()
 
         def score_rows(number: int, batch: Batch, rows: Sequence[int]) -> Batch:
             labels = [
                 int(
                     is_unused[row]
+                    and records[row].earlier_batch_number != number
                     and (self._get_imported_label(records[row]) or self.clips.label_values[row])
                 )
                 for row in (() if journal.has_uniform_label(number) else rows)
             ]
             return batching.score_batch(batch, [scores[row] for row in rows], labels)
 
-        first_number, now_minutes = self._find_first_rescored_number(), journal.get_stamp().minutes
-        entries = journal.entries[-MAX_RESCORED_BATCH_COUNT:]
-        for number, entry in enumerate(entries, journal.next_number - len(entries)):
-            if rows := rows_by_batch[number]:
-                batch = score_rows(number, entry.batch, rows)
-                is_evaluated = now_minutes - entry.added_minutes < EVALUATED_NIGHT_COUNT * DAY_MINUTES
-                if is_evaluated and batch.revision != entry.batch.revision:
-                    first_number = min(first_number, number)
-                if number >= first_number and (release, batch.revision) != (
-                    entry.release,
-                    entry.batch.revision,
-                ):
-                    journal.rescore_batch(number, batch, release)
-                    self._reporter.resend_batches(number)
+        first_number = rescoring.find_first_rescored_number(journal)
+        evaluated_numbers, changed_numbers = set(rescoring.list_evaluated_numbers(journal)), []
+        for number in range(min([first_number, *evaluated_numbers]), journal.next_number):
+            if not (rows := rows_by_batch[number]) or not (
+                number >= first_number or number in evaluated_numbers
+            ):
+                continue
+            entry = journal.entries[number - journal.first_number]
+            batch = score_rows(number, entry.batch, rows)
+            if batch.revision != entry.batch.revision:
+                first_number = min(first_number, number)
+            elif number < first_number or release == entry.release:
+                continue
+            if releases.first_number <= entry.release <= release and entry.batch.score_bin != NO_SCORE_BIN:
+                batch = replace(entry.batch, revision=batch.revision, outcomes=batch.outcomes)
+            journal.rescore_batch(number, batch, release)
+            changed_numbers.append(number)
+        if changed_numbers:
+            self._reporter.resend_batches(changed_numbers[0])
         open_rows = sorted((self._get_arrival(records[row]), row) for row in rows_by_batch[None])
         arrivals, rows = [arrival for arrival, _ in open_rows], [row for _, row in open_rows]
         for part in batching.split_arrivals(arrivals):
@@ -146,18 +160,29 @@ class ClipHistory:
                 break
             journal.add_batch(batch, release)
             for arrival, row in open_rows[part]:
-                old, position = (
-                    records[row],
-                    (journal.journal_id, number, batching.get_offset_s(first, arrival)),
-                )
-                label = old.migrated_label * (not old.journal_id)
-                self._save_record(
-                    self._keys[row], ClipRecord(old.file, old.arrival, old.stamp, *position, label)
-                )
+                self._assign_batch(row, number, batching.get_offset_s(first, arrival))
 
     def repair_row(self, key: int) -> None:
         self._save_record(key, self._records.get(key))
         self.record_vote(np.zeros(0, np.intp))
+        self._save_releases()
+
+    def _list_row_records(self) -> list[ClipRecord]:
+        return [self._records[keys[0]] for keys in self._row_keys]
+
+    def _assign_batch(self, row: int, number: int, offset_s: int) -> None:
+        journal_id = self._journal.journal_id
+        for key in self._row_keys[row]:
+            old = self._records[key]
+            record = replace(
+                old,
+                journal_id=journal_id,
+                batch_number=number,
+                offset_s=offset_s,
+                migrated_label=0 if old.journal_id else old.migrated_label,
+                earlier_batch_number=old.earlier_batch_number if old.journal_id == journal_id else None,
+            )
+            self._save_record(key, record)
 
     def _get_batch_number(self, record: ClipRecord) -> int | None:
         return record.batch_number if record.journal_id == self._journal.journal_id else None
@@ -194,48 +219,72 @@ class ClipHistory:
             or (is_urgent and not is_limited)
         )
 
-    def _find_first_rescored_number(self) -> int:
-        journal, now_minutes = self._journal, self._journal.get_stamp().minutes
-        entries = journal.entries[-MAX_RESCORED_BATCH_COUNT:]
-        for number, entry in enumerate(entries, journal.next_number - len(entries)):
-            is_labelled = journal.get_label(number) or any(entry.batch.outcomes)
-            max_age_minutes = DAY_MINUTES * (EVALUATED_NIGHT_COUNT if is_labelled else RESCORED_NIGHT_COUNT)
-            is_recent = now_minutes - entry.added_minutes < max_age_minutes
-            if is_recent or journal.next_number - number <= RESCORED_NIGHT_COUNT:
-                return number
-        return journal.next_number
+    def _add_records(self, listed: dict[int, ListedClip], new_stamps: dict[int, bytes]) -> None:
+        """`new_stamps` has the stamp of each listed file that is new or has changed, by key."""
+        records, journal, known = self._records, self._journal, defaultdict[Hashable, list[int]](list)
+        copies = self._group_keys()
 
-    def _add_records(self, listed: dict[int, ListedClip]) -> None:
-        known = defaultdict[Hashable, list[int]](list)
-        for key, record in self._records.items():
-            for identity in _list_identities(record.file):
-                known[identity].append(key)
-        now, uptime_s = self._journal.get_stamp(), self._host.duration_clock.get_time_s()
-        for key, (file, _) in listed.items():
-            if key in self._records and self._records[key].file == file:
-                continue
-            keys = [
-                other for item in _list_identities(file) for other in known[item] if other in self._records
-            ]
-            stamp, original = read_stamp(self._directory / file.name), self._records.get(key)
-            is_stale = stamp not in IMPORT_STAMPS and any(
-                self._records[other].stamp == stamp for other in keys
+        def index_record(key: int) -> None:
+            for lookup_key in list_lookup_keys(records[key].file, records[key].stamp):
+                known[lookup_key].append(key)
+
+        def save_record(key: int, record: ClipRecord) -> None:
+            self._save_record(key, record)
+            copies[record.recording_id].append(key)
+            index_record(key)
+
+        for key in records:
+            index_record(key)
+        now, uptime_s = journal.get_stamp(), self._host.duration_clock.get_time_s()
+        scan_age_s = 60 * (now.minutes - journal.last_scan.minutes)
+        is_scan_recent = now.boot == journal.last_scan.boot and scan_age_s <= MAX_WRITE_PAUSE_S
+        # Stamped files come first, so that their unstamped copies take their dates.
+        for key in sorted(
+            new_stamps, key=lambda key: (not is_capture_stamp(new_stamps[key]), not new_stamps[key])
+        ):
+            file, stamp = listed[key][0], new_stamps[key]
+            keys = [key, *(other for item in list_lookup_keys(file, stamp) for other in known[item])]
+            keys = [other for other in keys if other in records]
+            is_stale = any(is_stamp_stale(records[other], file, stamp) for other in keys)
+            matches = (
+                other
+                for candidate in ((stamp, b"") if is_stale else (stamp,))
+                for other in keys
+                if is_same_recording(records[other], file, candidate, other in listed, is_scan_recent)
             )
-            for other in keys:
-                if original is None and _is_same_recording(self._records[other].file, file, other in listed):
-                    original = self._records[other]
-                    if other not in listed:
-                        self._save_record(other, None)
-            if original is not None and (stamp == original.stamp or stamp not in IMPORT_STAMPS):
-                self._save_record(key, replace(original, file=file))
-            else:
+            if (original_key := next(matches, None)) is None:
+                if key in records:  # Only the stamp tells the two recordings apart.
+                    save_record(compute_row_key(f"{key}/{records[key].stamp.hex()}"), records[key])
                 arrival = self._date_clip(file, b"" if is_stale else stamp, now, uptime_s)
-                self._save_record(key, ClipRecord(file, arrival, stamp, self._journal.journal_id))
+                save_record(key, ClipRecord(file, arrival, stamp, journal.journal_id))
+                continue
+            original = records[original_key]
+            if original.file.clip.features != file.clip.features:  # `file` completes it.
+                self._save_record(original_key, None)
+            imported = None if is_stale else self._import_record(original, file, stamp)
+            if imported is not None:
+                for other in copies.pop(original.recording_id):
+                    if other in records and records[other].recording_id == original.recording_id:
+                        save_record(other, replace(imported, file=records[other].file))
+            save_record(key, imported or replace(original, file=file))
+        journal.save_counter()  # After a power cut, no later stamp precedes those of these records.
+
+    def _import_record(self, original: ClipRecord, file: ClipFile, stamp: bytes) -> ClipRecord | None:
+        """Return the record of a known clip that `stamp` imports. A clip that a stamp has dated stays so."""
+        source, journal_id = get_import_source(stamp), self._journal.journal_id
+        is_current = original.journal_id == journal_id
+        is_stamped = is_current and original.arrival.source == BatchSource.STAMPS
+        if source is None or source == original.arrival.source or stamp == original.stamp or is_stamped:
+            return None
+        numbers = (original.earlier_batch_number, original.batch_number) if is_current else ()
+        earlier_number = next((number for number in numbers if number is not None), None)
+        arrival = self._create_arrival(source, UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
+        return ClipRecord(file, arrival, stamp, journal_id, earlier_batch_number=earlier_number)
 
     def _date_clip(self, file: ClipFile, stamp: bytes, now: Stamp, uptime_s: float) -> Arrival:
         journal = self._journal
-        if stamp in IMPORT_STAMPS:
-            return self._create_arrival(IMPORT_STAMPS[stamp], UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
+        if (source := get_import_source(stamp)) is not None:
+            return self._create_arrival(source, UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
         age_s = compute_capture_age_s(stamp, uptime_s)
         if age_s is not None and (capture := journal.get_stamp(age_s)).minutes >= 0:
             return self._create_arrival(BatchSource.STAMPS, capture, capture, file.time_s)
@@ -245,24 +294,55 @@ class ClipHistory:
             return self._create_arrival(BatchSource.IMPORT_WITH_ALARMS, UNKNOWN_STAMP, UNKNOWN_STAMP, time_s)
         return self._create_arrival(BatchSource.FILE_TIMES, now, journal.last_scan, file.time_s)
 
+    def _group_keys(self) -> defaultdict[RecordingId, list[int]]:
+        groups = defaultdict[RecordingId, list[int]](list)
+        for key, record in self._records.items():
+            groups[record.recording_id].append(key)
+        return groups
+
     def _prune_records(self, listed: dict[int, ListedClip]) -> None:
-        numbers = {key: self._get_batch_number(record) for key, record in self._records.items()}
-        latest = sorted(
-            ((number, key) for key, number in numbers.items() if number is not None), reverse=True
-        )
-        first_number = self._find_first_rescored_number()
-        for count, (number, key) in enumerate(latest):
-            if key not in listed and count >= (
-                MIN_KEPT_CLIP_COUNT if number < first_number else MAX_KEPT_CLIP_COUNT
-            ):
-                self._save_record(key, None)
+        """Imported clips are dropped first. The latest ones of each label stay, as many as a vote uses."""
+        deleted = []
+        for keys in self._group_keys().values():
+            record, unlisted_keys = self._records[keys[0]], [key for key in keys if key not in listed]
+            if len(unlisted_keys) < len(keys):
+                for key in unlisted_keys:
+                    self._save_record(key, None)
+            elif (number := self._get_batch_number(record)) is not None:
+                is_recorded = (
+                    record.arrival.source < BatchSource.IMPORT or record.earlier_batch_number is not None
+                )
+                deleted.append(((is_recorded, number), keys))
+        first_number = rescoring.find_first_rescored_number(self._journal)
+        label_counts = Counter[int]()
+        for count, ((_, number), keys) in enumerate(sorted(deleted, reverse=True)):
+            label_counts[label := self._get_imported_label(self._records[keys[0]])] += 1
+            is_voted = label != LabelValue.UNKNOWN and label_counts[label] <= MAX_VOTE_CLIPS_PER_CLASS
+            is_needed = count < MIN_KEPT_CLIP_COUNT or number >= first_number or is_voted
+            if not is_needed or count >= MAX_KEPT_CLIP_COUNT:
+                for key in keys:
+                    self._save_record(key, None)
 
     def _build_arrays(self, listed: dict[int, ListedClip]) -> None:
+        """A row has its first listed file, and the label on which labels.csv agrees for all its files."""
         records = self._records
-        self._keys = sorted(records, key=lambda key: (records[key].file.time_s, records[key].file.name))
-        clips = [listed.get(key) or (records[key].file, LabelValue.UNKNOWN) for key in self._keys]
+
+        def get_order(key: int) -> tuple[bool, int, str]:
+            return key not in listed, records[key].file.time_s, records[key].file.name
+
+        groups = [sorted(keys, key=get_order) for keys in self._group_keys().values()]
+        self._row_keys = sorted(groups, key=lambda keys: get_order(keys[0])[1:])
+        clips: list[ListedClip] = []
+        self.listed_rows: dict[str, int] = {}
+        for row, keys in enumerate(self._row_keys):
+            files = [listed[key] for key in keys if key in listed]
+            labels = {value for _, value in files} - {LabelValue.UNKNOWN}
+            clips.append((records[keys[0]].file, labels.pop() if len(labels) == 1 else LabelValue.UNKNOWN))
+            self.listed_rows |= {file.name: row for file, _ in files}
         self.clips = build_clip_set(clips, self._feature_version)
-        self.is_listed = np.array([key in listed for key in self._keys], np.bool_)
+
+    def _save_releases(self) -> None:
+        self._host.store.put(HISTORY_TABLE, MODEL_RELEASES_KEY, msgspec.msgpack.encode(self._releases))
 
     def _save_record(self, key: int, record: ClipRecord | None) -> None:
         if record is None:
@@ -271,19 +351,3 @@ class ClipHistory:
         else:
             self._records[key] = record
             self._host.store.put(HISTORY_TABLE, key, msgspec.msgpack.encode(record))
-
-
-def _list_identities(file: ClipFile) -> list[Hashable]:
-    """Two files can be the same recording only if they share one of these."""
-    return [file.name, (file.time_s, file.clip.features), (file.stamp, file.clip.features)]
-
-
-def _is_same_recording(earlier: ClipFile, file: ClipFile, is_earlier_listed: bool) -> bool:
-    """A file may be copied, moved or completed, but a ring buffer also reuses a name for a new clip."""
-    if earlier.clip.features == file.clip.features:
-        return earlier.time_s == file.time_s or (earlier.stamp == file.stamp and not is_earlier_listed)
-    pause_s = (file.clip.modification_time_ns - earlier.clip.modification_time_ns) / 10**9
-    is_continued = file.clip.size_bytes > earlier.clip.size_bytes or (
-        pause_s > 0 and file.time_s == earlier.time_s
-    )
-    return is_continued and 0 <= pause_s <= MAX_WRITE_PAUSE_S

@@ -11,22 +11,26 @@ from maskvote.atomic_files import sync_path, write_file
 from maskvote.errors import InputError
 from maskvote.protocol.reports import BatchSource
 from maskvote.sensor.clip_files import CLIP_SUFFIXES, iterate_clip_files, list_clip_times_s
-from maskvote.sensor.stamp_files import IMPORT_STAMPS, STAMP_SUFFIX
+from maskvote.sensor.stamp_files import STAMP_SUFFIX, build_import_stamp, is_stamp_of_this_boot, read_stamp
 
 IMPORT_DIRECTORY_NAME = "imported"
 
 
 def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarms: bool) -> int:
-    """Return the number of clips in `paths`. Those outside `recordings_directory` are copied into it."""
+    """Return the number of clips in `paths`. Those outside `recordings_directory` are copied into it.
+
+    A clip that a recorder has stamped in this boot keeps that stamp, which dates it better.
+    """
     source = BatchSource.IMPORT_WITH_ALARMS if raises_alarms else BatchSource.IMPORT
-    stamp = next(content for content, value in IMPORT_STAMPS.items() if value is source)
     clips, root = [clip for path in paths for clip in _list_clips(path)], recordings_directory.resolve()
     try:
         for path, name in clips:
             is_inside = path.parent.resolve().is_relative_to(root)
             target = path if is_inside else _select_target(path, root, name)
+            if is_inside and is_stamp_of_this_boot(read_stamp(path)):
+                continue
             target.parent.mkdir(parents=True, exist_ok=True)
-            write_file(Path(f"{target}{STAMP_SUFFIX}"), stamp)
+            write_file(Path(f"{target}{STAMP_SUFFIX}"), build_import_stamp(path, source))
             if target.exists():  # A new change time makes the sensor read the stamp of a clip that it knows.
                 os.utime(target, ns=(target.stat().st_atime_ns, target.stat().st_mtime_ns))
             else:

@@ -11,7 +11,8 @@ from maskvote.protocol.reports import MAX_FILE_TIME_S, UNKNOWN_STAMP, BatchSourc
 from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.store import Store, scan_intact_rows
 from maskvote.sensor.batching import Arrival
-from maskvote.sensor.clip_history import HISTORY_TABLE, VOTED_TIMES_KEY, ClipRecord
+from maskvote.sensor.clip_history import HISTORY_TABLE, VOTED_TIMES_KEY
+from maskvote.sensor.clip_records import ClipRecord
 from maskvote.sensor.local_clips import ClipFile
 from maskvote.sensor.state import IMPORT_OFFSET_TABLE, decode_row, encode_row
 

@@ -8,10 +8,8 @@ import hashlib
 import io
 import os
 import time
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterator, Mapping
 from dataclasses import dataclass
-from itertools import compress
-from operator import itemgetter
 from pathlib import Path
 
 import msgspec
@@ -247,16 +245,16 @@ def score_clips(model: Model, clips: ClipSet) -> Generator[None, None, Assessmen
     return mark_changed_clips(model.settings.scaling, analysis.features, concatenate_assessments(parts))
 
 
-def write_scores(
-    path: Path, clips: ClipSet, result: Assessment, release_number: int, is_listed: Iterable[object]
-) -> None:
-    """Replace `path` atomically with the CSV `path,score,label,version,uncertain` of the listed clips."""
+def write_scores(path: Path, result: Assessment, release_number: int, listed_rows: Mapping[str, int]) -> None:
+    """Replace `path` atomically with the CSV `path,score,label,version,uncertain`.
+
+    `listed_rows` has the row in `result` of each file, by name.
+    """
     columns, text = format_columns(result), io.StringIO()
-    versions = [release_number] * len(clips.names)
-    rows = zip(clips.names, columns["score"], columns["label"], versions, columns["uncertain"], strict=True)
-    write_table(
-        text,
-        ["path", "score", "label", "version", "uncertain"],
-        sorted(compress(rows, is_listed), key=itemgetter(0)),
-    )
+    scores, labels, uncertain = columns["score"], columns["label"], columns["uncertain"]
+    rows = [
+        (name, scores[row], labels[row], release_number, uncertain[row])
+        for name, row in sorted(listed_rows.items())
+    ]
+    write_table(text, ["path", "score", "label", "version", "uncertain"], rows)
     write_file(path, text.getvalue().encode(errors="backslashreplace"))

@@ -12,7 +12,7 @@ from maskvote.field.nights import compute_score_bins
 from maskvote.model.assessment import Assessment
 from maskvote.model.model_file import Model
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.protocol.releases import Release
+from maskvote.protocol.releases import Release, compute_release_hash
 from maskvote.protocol.reports import NO_SCORE_BIN
 from maskvote.protocol.versions import Version
 from maskvote.runtime.device import read_device_status
@@ -244,10 +244,9 @@ class SensorProcess:
             try:
                 write_scores(
                     self._config.state_directory / SCORES_FILE_NAME,
-                    clips,
                     result,
                     release.number,
-                    history.is_listed,
+                    history.listed_rows,
                 )
             except InputError as error:
                 raise StorageError(str(error)) from error
@@ -256,9 +255,9 @@ class SensorProcess:
             self._batch_scores = list(zip(bins.tolist(), result.is_uncertain.tolist(), strict=True))
         urgent_gateways = agent.reporter.list_urgent_gateways()
         if release is None:
-            history.update_journal(0, [(NO_SCORE_BIN, False)] * len(clips.names))
+            history.update_journal(0, b"", [(NO_SCORE_BIN, False)] * len(clips.names))
         else:
-            history.update_journal(release.number, self._batch_scores)
+            history.update_journal(release.number, compute_release_hash(release), self._batch_scores)
         if agent.reporter.list_urgent_gateways() != urgent_gateways:
             self._scheduler.report_alarm()
         self._start_scheduler()

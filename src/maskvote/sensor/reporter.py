@@ -1,12 +1,20 @@
 """Decides which batches and time tokens each request carries (journal/sensor-reports.md)."""
 
-from itertools import takewhile
+from itertools import islice, takewhile
 
 import msgspec
 from msgspec.structs import replace
 
 from maskvote.protocol import reports
-from maskvote.protocol.reports import THRESHOLD_BIN, URGENT_BATCH_COUNT, HeldToken, Report, Stamp, is_suspect
+from maskvote.protocol.reports import (
+    THRESHOLD_BIN,
+    URGENT_BATCH_COUNT,
+    BatchSource,
+    HeldToken,
+    Report,
+    Stamp,
+    is_suspect,
+)
 from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section, encode_fetch_request
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.journal import DAY_MINUTES, FIRST_STAMP, HOUR_MINUTES, Entry, Journal
@@ -71,12 +79,15 @@ class Reporter:
 
     def count_suspect_batches(self) -> int:
         """Count those that may be in one run of nights with the latest batch."""
-        entries = self._journal.entries[-reports.MAX_REPORT_BATCH_COUNT :]
+        relevant = (
+            item for item in reversed(self._journal.entries) if item.batch.source != BatchSource.IMPORT
+        )
+        entries = list(islice(relevant, reports.MAX_REPORT_BATCH_COUNT))
         return sum(
             is_suspect(entry.batch)
-            for age, entry in enumerate(reversed(entries))
+            for age, entry in enumerate(entries)
             if age < URGENT_BATCH_COUNT
-            or entries[-1].added_minutes - entry.added_minutes <= URGENT_WINDOW_MINUTES
+            or entries[0].added_minutes - entry.added_minutes <= URGENT_WINDOW_MINUTES
         )
 
     def list_urgent_gateways(self) -> list[int]:

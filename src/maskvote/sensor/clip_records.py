@@ -1,0 +1,83 @@
+"""A sensor's stored record of one clip file, and when two files hold the same recording."""
+
+from collections.abc import Hashable
+from typing import NamedTuple
+
+import msgspec
+
+from maskvote.sensor.batching import Arrival
+from maskvote.sensor.local_clips import ClipFile
+from maskvote.sensor.stamp_files import is_capture_stamp
+
+MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the same recording.
+
+
+class RecordingId(NamedTuple):
+    journal_id: bytes
+    batch_number: int | None
+    arrival: Arrival
+    stamp: bytes
+    features: bytes
+
+
+class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`stamp` is the content of its stamp file. `batch_number` is None while its batch is open.
+
+    `offset_s` is its position in that batch. `migrated_label` applies until a label page covers it.
+    `earlier_batch_number` is the batch of this journal that had the clip before its import.
+    The records of a recording's copies and links differ only in `file`.
+    """
+
+    file: ClipFile
+    arrival: Arrival
+    stamp: bytes = b""
+    journal_id: bytes = b""
+    batch_number: int | None = None
+    offset_s: int = 0
+    migrated_label: int = 0
+    earlier_batch_number: int | None = None
+
+    @property
+    def recording_id(self) -> RecordingId:
+        return RecordingId(
+            self.journal_id, self.batch_number, self.arrival, self.stamp, self.file.clip.features
+        )
+
+
+def list_lookup_keys(file: ClipFile, stamp: bytes) -> list[Hashable]:
+    """Two files can be the same recording only if they share one of these."""
+    features = file.clip.features
+    keys: list[Hashable] = [file.name, (file.time_s, features), (file.stamp, features)]
+    return [*keys, (stamp, features)] if is_capture_stamp(stamp) else keys
+
+
+def is_same_recording(
+    earlier: ClipRecord, file: ClipFile, stamp: bytes, is_earlier_listed: bool, is_scan_recent: bool
+) -> bool:
+    """A file may be copied, moved or completed, but a recorder may also reuse a name and a time.
+
+    A capture stamp decides before either.
+    `is_scan_recent`: the last scan was in this boot, and at most MAX_WRITE_PAUSE_S ago.
+    """
+    held = earlier.file
+    if held.clip.features != file.clip.features:
+        return (held.name, earlier.stamp) == (file.name, stamp) and _is_continued(held, file, is_scan_recent)
+    if is_capture_stamp(earlier.stamp) and is_capture_stamp(stamp):
+        return earlier.stamp == stamp
+    # Two listed files whose names state different times are two clips, even with one content.
+    is_undated = any(item.time_s == item.clip.modification_time_ns // 10**9 for item in (held, file))
+    return held.time_s == file.time_s or (held.stamp == file.stamp and (is_undated or not is_earlier_listed))
+
+
+def is_stamp_stale(earlier: ClipRecord, file: ClipFile, stamp: bytes) -> bool:
+    """Whether `stamp` was written for `earlier`, another recording, whose file `file` has replaced."""
+    has_other_audio = earlier.file.clip.features != file.clip.features
+    return (earlier.file.name, earlier.stamp) == (file.name, stamp) and has_other_audio
+
+
+def _is_continued(held: ClipFile, file: ClipFile, is_scan_recent: bool) -> bool:
+    """A device without a real-time clock repeats a clip's size and time at each boot, after a long pause."""
+    pause_s = (file.clip.modification_time_ns - held.clip.modification_time_ns) / 10**9
+    is_filled_in_place = is_scan_recent and pause_s > 0 and file.time_s == held.time_s
+    is_longer = file.clip.size_bytes > held.clip.size_bytes
+    return (is_longer or is_filled_in_place) and 0 <= pause_s <= MAX_WRITE_PAUSE_S

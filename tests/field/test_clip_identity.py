@@ -1,0 +1,180 @@
+"""A recording counts exactly once, whatever happens to its files and their names."""
+
+import csv
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from maskvote.cloud.state import commands
+from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.reports import BatchSource
+from maskvote.sensor import clip_history, rescoring
+from maskvote.sensor.clip_import import import_clips
+from tests.field.file_operations import FILE_OPERATIONS, apply_file_operation
+from tests.field.recording_sensor import RecordingSensor, convert_hour
+
+
+def list_entries(sensor):
+    return sensor.process._agent.journal.entries
+
+
+def count_recorded_clips(sensor):
+    return sum(entry.batch.clip_count for entry in list_entries(sensor) if not entry.batch.is_imported)
+
+
+def deploy_release(sensor, hour):
+    previous_number = sensor.process._agent.release.number
+    sensor.run_command(commands.RollBack(1))
+    sensor.cluster.scheduler.run_for(5)
+    sensor.run_wake(hour, hour + 1)
+    sensor.run_wake(hour + 1)
+    assert sensor.process._agent.release.number > previous_number
+    return sensor.process._agent.release.number
+
+
+@pytest.mark.parametrize("operation", FILE_OPERATIONS)
+def test_copies_count_once_in_scores_outcomes_and_votes(tmp_path, monkeypatch, operation):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_nights(["QLL"], wake_hour=9)
+    for index in range(2):
+        apply_file_operation(operation, min(sensor.directory.glob("*.wav")), f"copy{index}.wav")
+    names = [str(path.relative_to(sensor.directory)) for path in sensor.directory.rglob("*.wav")]
+    (sensor.directory / "labels.csv").write_text("path,label\n" + "".join(f"{name},leak\n" for name in names))
+    sensor.run_wake(10)
+    deploy_release(sensor, 11)
+    (entry,) = list_entries(sensor)
+    assert (entry.batch.clip_count, entry.batch.positive_count, entry.batch.outcomes) == (3, 2, (0, 1, 0, 2))
+    assert sensor.process._history.get_label_values().tolist() == [LabelValue.LEAK] * 3
+    with (tmp_path / "state/scores.csv").open() as file:
+        assert {row["path"] for row in csv.DictReader(file)} == set(names) - {"latest.wav"}
+
+
+def test_a_copy_that_appears_with_its_stamped_original_takes_its_date(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_wake(0)
+    (sensor.directory / "night").mkdir()
+    clip = sensor.write_clip(0, "Q", name="night/clip.wav")
+    Path(f"{clip}.stamp").write_text(f"1\n{int(sensor.machine.host.clock.get_time_s())}.00 0.00\n")
+    shutil.copy2(clip, sensor.directory / "archived.wav")
+    (sensor.directory / "latest.wav").symlink_to(clip)
+    sensor.run_wake(1)
+    assert [(entry.batch.source, entry.batch.clip_count) for entry in list_entries(sensor)] == [
+        (BatchSource.STAMPS, 1)
+    ]
+    assert set(sensor.process._history.listed_rows) == {"night/clip.wav", "archived.wav"}
+
+
+@pytest.mark.parametrize("mode", ["stamps_once", "once"])
+def test_each_night_counts_although_every_boot_repeats_the_name_and_file_time(tmp_path, monkeypatch, mode):
+    sensor, hours = RecordingSensor(tmp_path, monkeypatch, mode), [24 * day + 2 for day in range(6)]
+    sensor.run_wake(-12, 2)
+    for hour, letter in zip(hours, "QQQLLL", strict=True):
+        error_s = -86400 * (hour // 24) + hour // 24  # Its clock restarts with a second of jitter.
+        sensor.clock_error_s = error_s
+        sensor.record_clip(hour, letter, error_s, "20310101T020000Z.wav")
+        sensor.run_wake(hour + 4)
+    assert count_recorded_clips(sensor) == 6
+    assert sensor.list_states() == ["LEAK"]
+
+
+def test_a_new_stamp_is_a_new_recording_even_with_the_same_audio_name_and_time(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    for day in range(3):
+        sensor.run_wake(24 * day)
+        clip = sensor.write_clip(0, "L")
+        Path(f"{clip}.stamp").write_text(f"1\n{int(sensor.machine.host.clock.get_time_s())}.00 0.00\n")
+        sensor.run_wake(24 * day + 6)
+    assert count_recorded_clips(sensor) == len(sensor.process._history.clips.names) == 3
+
+
+@pytest.mark.parametrize("stamp_format", ["current", "current_unscanned", "0.4.0"])
+def test_a_ring_buffer_keeps_raising_alarms_after_its_import(tmp_path, monkeypatch, stamp_format):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    clips = [sensor.write_clip(24 * day + 2, "Q", name=f"slot-{day % 2}.wav") for day in (-3, -2)]
+    import_clips([sensor.directory], sensor.directory, False)
+    for clip in clips * (stamp_format == "0.4.0"):
+        Path(f"{clip}.stamp").write_bytes(b"import\n")
+    if stamp_format != "current_unscanned":
+        sensor.run_wake(-12, 6)
+    for day in range(5):
+        sensor.write_clip(24 * day + 2, "L", name=f"slot-{day % 2}.wav")
+        sensor.run_wake(24 * day + 6)
+    assert count_recorded_clips(sensor) == 5
+    assert sensor.list_states() == ["LEAK"]
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_a_release_rescores_the_last_nights_after_hundreds_of_old_ones_arrive(
+    tmp_path, monkeypatch, is_imported
+):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_nights("QQQ", kept_count=1)
+    old_clips = [sensor.write_clip(-24 * age, "Q") for age in range(10, 310)]
+    if is_imported:
+        import_clips(old_clips, sensor.directory, False)
+    sensor.run_wake(60)
+    number = deploy_release(sensor, 70)
+    assert [entry.release for entry in list_entries(sensor)] == [number] * 303
+
+
+def test_a_release_rescores_recorded_nights_whose_clips_were_imported_later(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_nights("QQQ")
+    import_clips([sensor.directory], sensor.directory, False)
+    sensor.run_wake(60)
+    number = deploy_release(sensor, 70)
+    assert [entry.release for entry in list_entries(sensor)] == [number] * 6
+    assert len(sensor.process._history.clips.names) == 3
+
+
+def test_an_import_does_not_displace_the_deleted_clips_of_the_last_nights(tmp_path, monkeypatch):
+    monkeypatch.setattr(clip_history, "MAX_KEPT_CLIP_COUNT", 8)
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_nights("QQQ", kept_count=1)
+    old_clips = [sensor.write_clip(-24 * age, "Q") for age in range(10, 30)]
+    import_clips(old_clips, sensor.directory, False)
+    sensor.run_wake(60)
+    for clip in old_clips:
+        clip.unlink()
+    sensor.run_wake(61)
+    assert {"2.wav", "26.wav", "50.wav"} <= set(sensor.process._history.clips.names)
+
+
+def test_deleted_clips_keep_their_imported_labels_beyond_the_rescored_nights(tmp_path, monkeypatch):
+    monkeypatch.setattr(clip_history, "MIN_KEPT_CLIP_COUNT", 0)
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_nights("QQQQ", kept_count=1)
+    sensor.import_labels(4)
+    sensor.fetch_labels(100)
+    assert sensor.process._history.get_label_values().tolist() == [1, 2, 1, 2]
+    monkeypatch.setattr(rescoring, "EVALUATED_NIGHT_COUNT", 0)
+    monkeypatch.setattr(rescoring, "RESCORED_NIGHT_COUNT", 0)
+    sensor.run_nights("Q", first_day=5)
+    assert sensor.process._history.get_label_values().tolist() == [1, 2, 1, 2, 0]
+
+
+def test_the_same_model_keeps_uncertain_nights_although_imports_have_changed_the_history(
+    tmp_path, monkeypatch
+):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_nights(["QQQ"] * 5 + ["MMM"] * 3)
+    batches = [entry.batch for entry in list_entries(sensor)]
+    import_clips([sensor.write_clip(-24 - index / 60, "M") for index in range(30)], sensor.directory, False)
+    number = deploy_release(sensor, 180)
+    assert [(entry.batch, entry.release) for entry in list_entries(sensor)[: len(batches)]] == [
+        (batch, number) for batch in batches
+    ]
+    assert sensor.list_states() == ["UNCERTAIN"]
+
+
+def test_a_stamp_beside_a_links_target_dates_the_clip(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_wake(0)
+    clip = sensor.write_clip(0, "Q", name="../outside.wav")
+    os.utime(clip, (convert_hour(-500),) * 2)
+    Path(f"{clip}.stamp").write_text(f"1\n{int(sensor.machine.host.clock.get_time_s())}.00 0.00\n")
+    (sensor.directory / "link.wav").symlink_to(clip)
+    sensor.run_wake(1)
+    assert [entry.batch.source for entry in list_entries(sensor)] == [BatchSource.STAMPS]
