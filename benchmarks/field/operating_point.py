@@ -19,6 +19,7 @@ import numpy as np
 from benchmarks.field import soundscape
 from benchmarks.recordings.robustness import train_release
 from maskvote.cloud.field.calibration import derive_policy
+from maskvote.cloud.field.rollout_rules import score_trusted_clips
 from maskvote.cloud.field.summaries import HISTORY_ROW
 from maskvote.cloud.field.tables import AlarmPolicy
 from maskvote.field import nights
@@ -107,14 +108,32 @@ def build_histories(fleet: ScoredFleet, last_night: int, liar_kind: str) -> np.n
     return histories
 
 
-def derive_rules(fleet: ScoredFleet, setting: float, liar_kind: str) -> dict[int, list]:
-    """Return each district's rule, by night."""
-    policy, rules, district_count = AlarmPolicy(setting), {}, int(fleet.districts.max()) + 1
-    inputs = fleet.districts, district_count, np.zeros(0, LABEL_ROW), fleet.model, fleet.trusted
+def derive_policies(fleet: ScoredFleet, setting: float, liar_kind: str) -> dict[int, AlarmPolicy]:
+    """Return the policy of each night."""
+    policy, policies, district_count = AlarmPolicy(setting), {}, int(fleet.districts.max()) + 1
+    inputs = (
+        fleet.districts,
+        district_count,
+        np.zeros(0, LABEL_ROW),
+        score_trusted_clips(fleet.model, fleet.trusted),
+    )
     for night in range(FIRST_NIGHT - 1, NIGHT_COUNT):
         policy = derive_policy(policy, build_histories(fleet, night - 1, liar_kind), *inputs)
-        rules[night] = [nights.shift_rule(policy.rule, offset) for offset in policy.offsets.values()]
-    return rules
+        policies[night] = policy
+    return policies
+
+
+def list_district_rules(fleet: ScoredFleet, policies: dict[int, AlarmPolicy]) -> dict[int, list]:
+    """Return each district's rule, by night."""
+    districts = range(int(fleet.districts.max()) + 1)
+    return {
+        night: [nights.shift_rule(policy.rule, policy.offsets.get(index, 0)) for index in districts]
+        for night, policy in policies.items()
+    }
+
+
+def derive_rules(fleet: ScoredFleet, setting: float, liar_kind: str) -> dict[int, list]:
+    return list_district_rules(fleet, derive_policies(fleet, setting, liar_kind))
 
 
 def replay_rules(rules: dict[int, list], rows: np.ndarray, districts: np.ndarray, start: int) -> np.ndarray:
@@ -130,8 +149,12 @@ def replay_rules(rules: dict[int, list], rows: np.ndarray, districts: np.ndarray
 
 
 def measure_case(fleet: ScoredFleet, case: tuple[float, str]) -> str:
+    return measure_rules(fleet, case, derive_policies(fleet, *case))
+
+
+def measure_rules(fleet: ScoredFleet, case: tuple[float, str], policies: dict[int, AlarmPolicy]) -> str:
     """The recall is that of honest sensors, in the districts of the liars if there are any."""
-    rules, parts, leak_districts = derive_rules(fleet, *case), [], fleet.districts[::LEAK_STRIDE]
+    rules, parts, leak_districts = list_district_rules(fleet, policies), [], fleet.districts[::LEAK_STRIDE]
     started = replay_rules(rules, fleet.quiet, fleet.districts, 0)
     attacked = fleet.districts[select_liars(fleet.districts, case[1])]
     is_counted = np.isin(leak_districts, attacked) | (not len(attacked))

@@ -15,7 +15,6 @@ from benchmarks.multi_machine.lying_gateway import drop_reports, forge_sensor_up
 from benchmarks.multi_machine.node_probes import CloudProbe, GatewayProbe
 from maskvote.cloud.gateways.relay import list_requests
 from maskvote.cloud.main import run_cloud
-from maskvote.field.nights import DEFERRING_RULE
 from maskvote.gateway.main import run_gateway
 from maskvote.protocol.backhaul_messages import RelayRequests, RoundUpdate, SummaryRequest, TallyRequest
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
@@ -135,19 +134,17 @@ class NodeProcess:
 
     def _record_connectivity(self):
         status = self._node.get_status()
-        is_deferring = self._node.field.calibrator.get_served_policy().rule == DEFERRING_RULE
         self._events.append_event(
             "connectivity",
             clouds=self._injector.select_reachable("cloud", status.connected_clouds),
             gateways=self._injector.select_reachable("gateway", status.connected_gateways),
             is_caught_up=self._node.log.is_caught_up,
-            is_deferring=is_deferring,
             phase=status.phase,
             wait_reason=status.wait_reason,
             relayed_request_count=self._relayed_request_count,
             relay_fallback_count=self._node.host.counters["relay_fallbacks"],
         )
-        if self._node.log.is_leader and is_deferring:
+        if self._node.log.is_leader and self._node.field.calibrator.get_served_policy().rule.is_provisional:
             self._events.append_event("alarms_deferred")
         self._node.host.clock.call_later(CONNECTIVITY_INTERVAL_S, self._record_connectivity)
 

@@ -35,7 +35,7 @@ REPETITION_SHARE = 0.2
 REVOKED_SENSOR_COUNT = 20
 LABEL_ROW_COUNT, LABELLED_SENSOR_STRIDE = 200, 20
 MAX_ROLLBACK_DISTANCE = 3
-# With the last one, each release defers all alarms. With the others, only in a fleet of over 30,000 sensors.
+# With the last one, each release has a provisional rule. With the others, only from 30,000 sensors on.
 FALSE_ALARM_SETTINGS = (0.001, 0.002, 0.005, 0.01, 10.0)
 # A shorter period or a larger cohort would wait for the longest sleep, 48 periods without a round.
 PLAN_CHANGE_FACTOR = 1.005

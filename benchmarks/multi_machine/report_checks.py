@@ -165,7 +165,7 @@ def list_due_leaks(record):
     losses_s, revocations_s = list_disk_losses_s(record), record.list_revocations_s()
     for read_index, read in enumerate(list_alarm_reads(record)):
         samples = index.select_steady_samples(read, MAX_LISTING_DELAY_S)
-        if not samples or any(sample["is_deferring"] for sample in samples):
+        if not samples:
             continue
         start_s, end_s = read["start_s"] - MAX_LISTING_DELAY_S, read["time_s"]
         reached = {f"gateway-{i}" for i in set.intersection(*(set(item["gateways"]) for item in samples))}

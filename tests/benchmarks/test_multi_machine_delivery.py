@@ -68,7 +68,7 @@ def create_record():
         create_event("batches_loaded", 61, rows=ALL_BATCHES),
         create_event("transmitted", 64, size_bytes=900),
     ]
-    sample = {"clouds": [], "gateways": [0], "is_caught_up": True, "is_deferring": False}
+    sample = {"clouds": [], "gateways": [0], "is_caught_up": True}
     record.events["cloud-2"] += [
         create_event("batches_synced", 27, rows=[[0, "ab", range(12)]]),
         *(create_event("connectivity", time_s, **sample) for time_s in range(30, 58)),
@@ -203,7 +203,7 @@ EXCUSES = [
     ("check_leaks_are_listed", OMIT_LEAK, set_samples(gateways=[1]), set_samples(gateways=[0, 1])),
     ("check_leaks_are_listed", OMIT_LEAK, add_pause(41, "gateway-0", 2), add_pause(39, "gateway-0", 2)),
     ("check_leaks_are_listed", OMIT_LEAK, base.START_LYING, add_fault(20, "gateway-0", "wipe_disk")),
-    ("check_leaks_are_listed", OMIT_LEAK, set_samples(is_deferring=True), set_samples(is_caught_up=False)),
+    ("check_leaks_are_listed", OMIT_LEAK, set_samples(gateways=[]), set_samples(is_caught_up=False)),
     (
         "check_lone_nodes_answer_alarm_reads",
         FAIL_READ,

@@ -1,34 +1,24 @@
 """The deadband between the derived alarm rule and the committed policy."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud.field import calibration
 from maskvote.cloud.field.summaries import HISTORY_ROW
-from maskvote.cloud.field.tables import LABELS, AlarmPolicy
-from maskvote.field.nights import BINS_PER_SCORE_UNIT, THRESHOLD_BIN, AlarmRule
+from maskvote.cloud.field.tables import LABELS, AlarmPolicy, TrustedScores
+from maskvote.field.nights import THRESHOLD_BIN, AlarmRule
 from maskvote.field.operating_point import get_threshold_limits
 from tests.field.test_alarm_rules import LEAK_BINS, draw_bins
 
-TRUSTED_BINS = np.append(LEAK_BINS, 103).astype(np.float32)
-
-
-@pytest.fixture(autouse=True)
-def patch_trusted_scores(monkeypatch):
-    scores = (TRUSTED_BINS - THRESHOLD_BIN) / BINS_PER_SCORE_UNIT
-    monkeypatch.setattr(calibration, "predict_clips", lambda *_: (scores, None))
+TRUSTED_SCORES = TrustedScores(1, LEAK_BINS[LEAK_BINS > THRESHOLD_BIN].tobytes(), bytes([103]))
 
 
 def derive_policy(policy, bins):
     histories = np.zeros(len(bins), HISTORY_ROW)
     histories["sensor"], histories["night"], histories["night_bins"] = np.arange(len(bins)), 100, bins
-    model = SimpleNamespace(publication=SimpleNamespace(threshold=0.0), version=1)
-    trusted = SimpleNamespace(features=None, labels=TRUSTED_BINS > THRESHOLD_BIN)
     districts, labels = np.zeros(len(bins), np.int64), np.zeros(0, LABELS.row_type)
-    return calibration.derive_policy(policy, histories, districts, 1, labels, model, trusted)
+    return calibration.derive_policy(policy, histories, districts, 1, labels, TRUSTED_SCORES)
 
 
 @pytest.mark.parametrize(("held_excess", "expected_excess"), [(-1, 0), (0, 0), (1, 1), (2, 0)])

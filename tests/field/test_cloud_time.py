@@ -2,10 +2,10 @@
 
 import pytest
 
+from maskvote.cloud.field import calibration
 from maskvote.cloud.state import commands
 from maskvote.field import operating_point
 from maskvote.field.night_calendar import DAY_S
-from maskvote.field.nights import DEFERRING_RULE
 from maskvote.protocol.report_backhaul import ReportUpload
 from maskvote.protocol.reports import Batch, BatchSource, Report, Stamp
 from maskvote.protocol.sensor_messages import FetchRequest
@@ -46,6 +46,9 @@ def test_a_leader_whose_clock_is_behind_does_not_backdate_an_alarm():
 @pytest.mark.parametrize("stepped", ["leader", "all", "all, and the leader fails"])
 def test_a_step_of_clocks_does_not_end_the_wait_after_a_release(monkeypatch, stepped):
     monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.002)
+    monkeypatch.setattr(
+        calibration, "ROLLOUT_SLEEP_COUNT", 3000
+    )  # This cluster's longest sleep is only 96 s.
     cluster = AlarmCluster()
     cluster.deploy_release()
     cluster.scheduler.run_for(100)
@@ -59,7 +62,7 @@ def test_a_step_of_clocks_does_not_end_the_wait_after_a_release(monkeypatch, ste
     cluster.report_nights(0, "Q")
     cluster.rescore_nights(0, "Q")
     cluster.scheduler.run_for(20)
-    assert cluster.take_snapshot().policy.rule == DEFERRING_RULE
+    assert cluster.take_snapshot().policy.rule.is_provisional
 
 
 @pytest.mark.parametrize("error_days", [-3, 10, 30])

@@ -14,6 +14,9 @@ from tests.reports.report_harness import restart_machines
 @pytest.fixture(autouse=True)
 def resolve_rates_of_small_fleets(monkeypatch):
     monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    monkeypatch.setattr(
+        calibration, "ROLLOUT_SLEEP_COUNT", 3000
+    )  # This cluster's longest sleep is only 96 s.
 
 
 def list_deferrals(cluster, day=0):
@@ -24,7 +27,7 @@ def list_deferrals(cluster, day=0):
     cluster.report_nights(0, "Q", day)
     cluster.scheduler.run_for(20)
     running = [index for index, cloud in enumerate(cluster.clouds) if cloud.is_running]
-    return {cluster.take_snapshot(index).policy.note == calibration.ROLLOUT_NOTE for index in running}
+    return {cluster.take_snapshot(index).policy.rule.is_provisional for index in running}
 
 
 @pytest.mark.parametrize("state", [AlarmState.LEAK, AlarmState.UNCERTAIN])
@@ -34,7 +37,7 @@ def test_no_alarm_ends_while_a_release_has_no_rule(state):
 
 
 @pytest.mark.parametrize("outage", ["none", "gateways", "clouds"])
-def test_alarms_wait_for_most_reachable_sensors_and_for_no_commit(outage):
+def test_alarm_ends_wait_for_most_reachable_sensors_and_for_no_commit(outage):
     cluster = AlarmCluster(7, 7)
     cluster.deploy_release()
     for sensor in range(7):
@@ -44,7 +47,7 @@ def test_alarms_wait_for_most_reachable_sensors_and_for_no_commit(outage):
         machine.kill()
     for sensor in range(4 if outage == "gateways" else 6):
         cluster.scheduler.run_for(20)
-        assert cluster.list_history(cloud=0) == []
+        assert cluster.list_history(cloud=0) == ["1 leak"] * bool(sensor)
         cluster.report_nights(sensor, "Q" if sensor else "LLLQQLLL")
     cluster.scheduler.run_for(10)
     assert cluster.list_history(cloud=0) == ["1 leak", "1 clear", "2 leak"]

@@ -40,6 +40,7 @@ SUMMARY_ROW = np.dtype(
         ("peak_bin", "u1"),  # No threshold from this on can change the alarm.
         ("is_suspect", "?"),  # It has an alarm, or one of its latest nights is not quiet.
         ("lacks_scores", "?"),  # for its latest batch
+        ("is_rule_provisional", "?"),  # that of `rule_bin`
     ],
     align=True,
 )

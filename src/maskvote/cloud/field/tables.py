@@ -25,11 +25,23 @@ CHUNK_GROWTH_FACTOR = 8
 SEALED_CHUNK_SIZE_BYTES = 8 * 2**20
 
 
+class TrustedScores(msgspec.Struct, frozen=True):
+    """The score bins of the trusted clips under one release, one byte each.
+
+    Invariant: they are computed once per release, so no later change of the trusted clips moves its rule.
+    """
+
+    release_number: int
+    leak_bins: bytes
+    no_leak_bins: bytes
+
+
 class AlarmPolicy(msgspec.Struct, frozen=True):
     """The operator's settings, and the rule that the cloud has derived from it for `release_number`.
 
     `offsets` shift the rule, in bins by district index. The stored policy of an earlier format has neither.
-    `rollout_age` is (release number, seconds since its deployment), for a node that learns of it late.
+    `rollout_age` is (the first release without a rule, seconds since its deployment), for a node that learns
+    of it late.
     """
 
     false_alarms_per_1000: float = DEFAULT_FALSE_ALARMS_PER_1000
@@ -40,6 +52,7 @@ class AlarmPolicy(msgspec.Struct, frozen=True):
     release_number: int | None = None
     time_zone: str = DEFAULT_TIME_ZONE
     rollout_age: tuple[int, float] | None = None
+    trusted_scores: TrustedScores | None = None
 
 
 @dataclass(frozen=True)
