@@ -271,17 +271,19 @@ def test_a_sound_that_all_sensors_hear_shifts_their_rule_and_raises_no_alarm(mon
 
 
 @pytest.mark.parametrize("is_interim", [False, True])
-def test_the_alarms_of_a_new_release_wait_for_its_rule_unless_it_is_interim(monkeypatch, is_interim):
+def test_a_new_release_has_a_provisional_rule_unless_it_is_interim(monkeypatch, is_interim):
     monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
     if is_interim:
         monkeypatch.setattr("maskvote.cloud.field.calibration.RELEASE_INTERVAL", 1)
     field = FieldCluster()
     field.hear_nights(0, True)
     field.cluster.scheduler.run_for(20)
-    assert field.list_alarm_states() == [is_interim, 0, 0, 0]
+    assert field.list_alarm_states() == [1, 0, 0, 0]
+    assert field.take_snapshot().policy.rule.is_provisional != is_interim
     for sensor in (1, 2, 3):
         field.hear_nights(sensor, False)
-    field.wait_until(lambda: field.list_alarm_states() == [1, 0, 0, 0])
+    field.wait_until(lambda: not field.take_snapshot().policy.rule.is_provisional)
+    assert field.list_alarm_states() == [1, 0, 0, 0]
 
 
 def test_a_gateway_that_confirms_and_drops_reports_cannot_hide_an_alarm():
