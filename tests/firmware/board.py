@@ -119,12 +119,23 @@ def create_config(network, sensor_index=0, **overrides):
 
 
 class Flash:
-    """NOR flash. The power fails during write number `cut_write_index`, which leaves random bits undone."""
+    """NOR flash. The power fails during write number `cut_write_index`, which leaves random bits undone.
+
+    With `has_ecc`, each program unit that the cut has left incomplete is unreadable until it is erased.
+    `worn_blocks` has the function that fails for a block, "program" or "erase", by block index.
+    """
 
     def __init__(self, block_count, block_size_bytes=4096, program_size_bytes=16):
         self.block_count, self.block_size_bytes = block_count, block_size_bytes
         self.program_size_bytes, self.data = program_size_bytes, bytearray(block_count * block_size_bytes)
         self.write_count, self.erase_count, self.cut_write_index, self.has_power = 0, 0, None, True
+        self.has_ecc, self.unreadable_offsets, self.worn_blocks, self.failed_write_count = False, set(), {}, 0
+
+    def is_readable(self, offset, size_bytes):
+        first_offset = offset - self.program_size_bytes
+        return self.has_power and not any(
+            first_offset < unit < offset + size_bytes for unit in self.unreadable_offsets
+        )
 
     def read_bytes(self, offset, size_bytes):
         assert offset + size_bytes <= len(self.data)
@@ -133,11 +144,20 @@ class Flash:
     def program_bytes(self, offset, data):
         assert offset % self.program_size_bytes == len(data) % self.program_size_bytes == 0
         assert self.read_bytes(offset, len(data)) == b"\xff" * len(data), f"{offset=} is not erased"
+        assert self.is_readable(offset, len(data)), f"{offset=} is torn"
+        if self.worn_blocks.get(offset // self.block_size_bytes) == "program":
+            self.failed_write_count += 1
+            self._write_bytes(offset, data[:-1] + b"\xff")
+            return False
         return self._write_bytes(offset, data)
 
     def erase_block(self, offset):
         assert offset % self.block_size_bytes == 0
+        if self.worn_blocks.get(offset // self.block_size_bytes) == "erase":
+            self.failed_write_count += 1
+            return False
         self.erase_count += 1
+        self.unreadable_offsets -= set(range(offset, offset + self.block_size_bytes, self.program_size_bytes))
         return self._write_bytes(offset, b"\xff" * self.block_size_bytes)
 
     def _write_bytes(self, offset, data):
@@ -148,8 +168,12 @@ class Flash:
             mask = (b"\xff" * done_bytes + rng.randbytes(rng.choice([0, 4, len(data)]))).ljust(
                 len(data), b"\0"
             )
-            stored = self.read_bytes(offset, len(data))
+            stored, complete = self.read_bytes(offset, len(data)), data
             data = bytes(new & done | old & ~done for new, old, done in zip(data, stored, mask, strict=False))
+            for start in range(0, len(data) * self.has_ecc, self.program_size_bytes):
+                unit = slice(start, start + self.program_size_bytes)
+                if data[unit] not in (stored[unit], complete[unit]) or unit.start <= done_bytes < unit.stop:
+                    self.unreadable_offsets.add(offset + start)
         self.data[offset : offset + len(data)] = data
         self.write_count += 1
         return self.has_power
@@ -228,8 +252,10 @@ class CSensor:
         return len(data)
 
     def _read_flash(self, offset, buffer, size_bytes):
-        ctypes.memmove(buffer, self.flash.read_bytes(offset, size_bytes), size_bytes)
-        return self.flash.has_power
+        is_readable = self.flash.is_readable(offset, size_bytes)
+        data = self.flash.read_bytes(offset, size_bytes) if is_readable else b"\xff" * size_bytes
+        ctypes.memmove(buffer, data, size_bytes)
+        return is_readable
 
     def _program_flash(self, offset, data, size_bytes):
         return self.flash.program_bytes(offset, ctypes.string_at(data, size_bytes))

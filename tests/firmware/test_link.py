@@ -104,3 +104,10 @@ def test_half_precision_agrees_with_numpy():
     with np.errstate(over="ignore"):
         expected = values.astype(np.float16).view(np.uint16).tolist()
     assert [library.maskvote_encode_half(ctypes.c_float(value)) for value in values.tolist()] == expected
+
+
+def test_no_cipher_input_overlaps_its_output():
+    """Mbed TLS does not support that with MBEDTLS_PSA_ASSUME_EXCLUSIVE_BUFFERS."""
+    sensor = start_layers()
+    assert sensor.run_fetch() == UpdateResult.ACCEPTED
+    assert sensor.library.probe_count_aead_calls() >= 2 and sensor.library.probe_count_aead_overlaps() == 0

@@ -1,4 +1,4 @@
-"""Cuts the C sensor's power at each flash write in turn."""
+"""Cuts the C sensor's power at each flash write in turn, also on flash with ECC and worn blocks."""
 
 import ctypes
 from collections import defaultdict
@@ -23,6 +23,7 @@ from tests.sensor.radio_harness import encode_signed_page
 SETTINGS = get_small_settings()
 SCARCE_SECONDS_PER_HOUR, POWER_CYCLE_COUNT = 3, 14
 SHARD_COUNT, LABELLED_BATCH_COUNT = 4, 3
+WORN_BLOCKS = {2: "erase", 3: "program", 9: "program", 14: "erase", 20: "erase"}
 
 
 def check_ledger(sensor):
@@ -38,9 +39,15 @@ def check_ledger(sensor):
         assert sensor.call("probe_get_used_bytes", index) >= metered_bytes
 
 
-def create_sensor(geometry, cut_write_index, **config_overrides):
-    flash = Flash(load_library(SETTINGS).maskvote_get_min_block_count(geometry[0]), *geometry)
-    flash.cut_write_index = cut_write_index
+def create_sensor(geometry, cut_write_index, has_faults=False, **config_overrides):
+    """With `has_faults`, the flash has ECC, and WORN_BLOCKS beyond the least block count."""
+    block_count = load_library(SETTINGS).maskvote_get_min_block_count(geometry[0])
+    flash = Flash(block_count + len(WORN_BLOCKS) * has_faults, *geometry)
+    flash.cut_write_index, flash.has_ecc, flash.worn_blocks = (
+        cut_write_index,
+        has_faults,
+        WORN_BLOCKS if has_faults else {},
+    )
     return Layers(create_network(SETTINGS, sensor_count=1), flash=flash, max_duplicates=0, **config_overrides)
 
 
@@ -56,8 +63,9 @@ class Scenario:
     Once the sensor has reported them, the gateways offer a page that labels the first batches as leaks.
     """
 
-    def __init__(self, geometry, cut_write_index=None):
-        self.sensor, self.clip_count, self.stored_count = create_sensor(geometry, cut_write_index), 0, 0
+    def __init__(self, geometry, has_faults, cut_write_index=None):
+        self.sensor = create_sensor(geometry, cut_write_index, has_faults)
+        self.clip_count = self.stored_count = 0
         self.network, self.label_page, self.label_cursor = self.sensor.network, None, 0
         self.local_labels = {}  # by serial
         for gateway in self.network.gateways.values():
@@ -168,14 +176,19 @@ def check_reports(requests, stored_count):
 
 
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
-@pytest.mark.parametrize("geometry", [(4096, 16), (512, 256)], ids=str)
-def test_power_cut_at_any_write_changes_no_vote_model_report_or_label(geometry, shard_index, requests):
-    (uncut := Scenario(geometry)).run()
+@pytest.mark.parametrize(
+    ("geometry", "has_faults"), [((4096, 16), False), ((512, 256), False), ((2048, 8), True)], ids=str
+)
+def test_power_cut_at_any_write_changes_no_vote_model_report_or_label(
+    geometry, has_faults, shard_index, requests
+):
+    (uncut := Scenario(geometry, has_faults)).run()
     assert uncut.sensor.flash.write_count > 100
+    assert bool(uncut.sensor.flash.failed_write_count) == has_faults
     for write_index in range(shard_index, uncut.sensor.flash.write_count, SHARD_COUNT):
         print(f"{write_index=}")
         requests.clear()
-        (scenario := Scenario(geometry, write_index)).run()
+        (scenario := Scenario(geometry, has_faults, write_index)).run()
         sensor, network = scenario.sensor, scenario.network
         assert scenario.clip_count > uncut.clip_count
         assert scenario.label_cursor == 1

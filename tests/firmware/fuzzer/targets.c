@@ -10,13 +10,14 @@
 /* Return the size of the reply that a gateway with the session's keys sends, or 0 if it exceeds `capacity_bytes`. */
 static size_t protect_reply(maskvote_session session, maskvote_span plaintext, uint8_t *data, size_t capacity_bytes)
 {
+    uint8_t scratch[MASKVOTE_MAX_DATAGRAM_BYTES];
     maskvote_writer writer = MASKVOTE_WRITER(data, capacity_bytes);
     memcpy(session.sender_key, session.recipient_key, sizeof session.sender_key);
     maskvote_write_integer(&writer, 0x50440000u | session.message_id, 4);
     maskvote_write_bytes(&writer, MASKVOTE_TEXT("\x90\xFF"));
     const size_t plaintext_offset = writer.size_bytes;
     maskvote_write_bytes(&writer, plaintext);
-    maskvote_protect_request(&session, &writer, plaintext_offset);
+    maskvote_protect_request(&session, &writer, plaintext_offset, scratch);
     return writer.has_failed ? 0 : writer.size_bytes;
 }
 

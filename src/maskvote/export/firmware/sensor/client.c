@@ -174,7 +174,7 @@ size_t maskvote_build_datagram(maskvote_client *client)
     maskvote_begin_request(session, &writer);
     const size_t plaintext_offset = writer.size_bytes;
     (client->download ? write_fetch : write_vote)(client, &writer);
-    maskvote_protect_request(session, &writer, plaintext_offset);
+    maskvote_protect_request(session, &writer, plaintext_offset, client->cipher_input);
     return writer.has_failed ? 0 : writer.size_bytes;
 }
 
@@ -328,7 +328,8 @@ maskvote_progress maskvote_handle_datagram(maskvote_client *client, size_t size_
 
     uint8_t *plaintext = client->datagram + size_bytes - outer.payload.size_bytes;
     const size_t plaintext_bytes = outer.payload.size_bytes - MASKVOTE_TAG_SIZE_BYTES;
-    if (!maskvote_unprotect_reply(session, session->sequence_number - age, plaintext, plaintext_bytes))
+    if (!maskvote_unprotect_reply(session, session->sequence_number - age, plaintext, plaintext_bytes,
+                                  client->cipher_input))
         return MASKVOTE_PROGRESS_IGNORED;
     client->is_authenticated = true;
     client->authenticated_id = outer.message_id;

@@ -51,7 +51,7 @@ typedef struct {
     void *extender_context;
     maskvote_span upload;
     uint32_t upload_end, restart_count;
-    uint8_t reply_limit[3];
+    uint8_t reply_limit[3], cipher_input[MASKVOTE_MAX_DATAGRAM_BYTES];
     bool is_pinned;
     bool is_opening; /* The pending requests are opening queries, and the fetch follows their reply. */
 } maskvote_client;

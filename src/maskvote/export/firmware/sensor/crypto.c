@@ -69,25 +69,28 @@ bool maskvote_expand_key(maskvote_span secret, maskvote_span info, uint8_t *key,
     return maskvote_compute_mac(secret, info, MASKVOTE_TEXT("\1"), key, size_bytes); /* PSA's HKDF needs a heap. */
 }
 
+/* With MBEDTLS_PSA_ASSUME_EXCLUSIVE_BUFFERS, an input and an output must not overlap, so the input is a copy. */
 bool maskvote_encrypt(const uint8_t *key, const uint8_t *nonce, maskvote_span associated, uint8_t *data,
-                      size_t size_bytes)
+                      size_t size_bytes, uint8_t *scratch)
 {
     const psa_key_id_t key_id =
         import_key(PSA_KEY_TYPE_AES, CCM_ALGORITHM, PSA_KEY_USAGE_ENCRYPT, MASKVOTE_SPAN(key, MASKVOTE_KEY_SIZE_BYTES));
+    memcpy(scratch, data, size_bytes);
     const psa_status_t status = psa_aead_encrypt(key_id, CCM_ALGORITHM, nonce, MASKVOTE_CCM_NONCE_SIZE_BYTES,
-                                                 associated.data, associated.size_bytes, data, size_bytes, data,
+                                                 associated.data, associated.size_bytes, scratch, size_bytes, data,
                                                  size_bytes + MASKVOTE_TAG_SIZE_BYTES, &size_bytes);
     psa_destroy_key(key_id);
     return status == PSA_SUCCESS;
 }
 
 bool maskvote_decrypt(const uint8_t *key, const uint8_t *nonce, maskvote_span associated, uint8_t *data,
-                      size_t size_bytes)
+                      size_t size_bytes, uint8_t *scratch)
 {
     const psa_key_id_t key_id =
         import_key(PSA_KEY_TYPE_AES, CCM_ALGORITHM, PSA_KEY_USAGE_DECRYPT, MASKVOTE_SPAN(key, MASKVOTE_KEY_SIZE_BYTES));
+    memcpy(scratch, data, size_bytes + MASKVOTE_TAG_SIZE_BYTES);
     const psa_status_t status = psa_aead_decrypt(key_id, CCM_ALGORITHM, nonce, MASKVOTE_CCM_NONCE_SIZE_BYTES,
-                                                 associated.data, associated.size_bytes, data,
+                                                 associated.data, associated.size_bytes, scratch,
                                                  size_bytes + MASKVOTE_TAG_SIZE_BYTES, data, size_bytes, &size_bytes);
     psa_destroy_key(key_id);
     return status == PSA_SUCCESS;

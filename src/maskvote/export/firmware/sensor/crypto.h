@@ -20,11 +20,11 @@ bool maskvote_compute_mac(maskvote_span key, maskvote_span prefix, maskvote_span
 /* HKDF-Expand (RFC 5869) for at most 32 bytes. */
 bool maskvote_expand_key(maskvote_span secret, maskvote_span info, uint8_t *key, size_t size_bytes);
 
-/* AES-CCM-16-64-128 in place. The tag follows the `size_bytes` of `data`. */
+/* AES-CCM-16-64-128 in place. The tag follows the `size_bytes` of `data`. `scratch` has room for both. */
 bool maskvote_encrypt(const uint8_t *key, const uint8_t *nonce, maskvote_span associated, uint8_t *data,
-                      size_t size_bytes);
+                      size_t size_bytes, uint8_t *scratch);
 bool maskvote_decrypt(const uint8_t *key, const uint8_t *nonce, maskvote_span associated, uint8_t *data,
-                      size_t size_bytes);
+                      size_t size_bytes, uint8_t *scratch);
 
 /* Ed25519 */
 bool maskvote_is_signature_valid(const uint8_t *public_key, const uint8_t *signature, maskvote_span content);

@@ -158,7 +158,8 @@ static maskvote_span prepare_exchange(const maskvote_session *session, uint32_t 
     return MASKVOTE_WRITTEN(writer);
 }
 
-void maskvote_protect_request(const maskvote_session *session, maskvote_writer *writer, size_t plaintext_offset)
+void maskvote_protect_request(const maskvote_session *session, maskvote_writer *writer, size_t plaintext_offset,
+                              uint8_t *scratch)
 {
     uint8_t nonce[MASKVOTE_CCM_NONCE_SIZE_BYTES], buffer[MAX_ASSOCIATED_BYTES];
     const maskvote_span associated = prepare_exchange(session, session->sequence_number, nonce, buffer);
@@ -166,14 +167,15 @@ void maskvote_protect_request(const maskvote_session *session, maskvote_writer *
     const uint8_t empty_tag[MASKVOTE_TAG_SIZE_BYTES] = {0};
     maskvote_write_bytes(writer, MASKVOTE_SPAN(empty_tag, sizeof empty_tag));
     writer->has_failed = writer->has_failed || !maskvote_encrypt(session->sender_key, nonce, associated,
-                                                                 writer->data + plaintext_offset, size_bytes);
+                                                                 writer->data + plaintext_offset, size_bytes, scratch);
 }
 
-bool maskvote_unprotect_reply(maskvote_session *session, uint32_t sequence_number, uint8_t *data, size_t size_bytes)
+bool maskvote_unprotect_reply(maskvote_session *session, uint32_t sequence_number, uint8_t *data, size_t size_bytes,
+                              uint8_t *scratch)
 {
     uint8_t nonce[MASKVOTE_CCM_NONCE_SIZE_BYTES], buffer[MAX_ASSOCIATED_BYTES];
     const maskvote_span associated = prepare_exchange(session, sequence_number, nonce, buffer);
-    if (!maskvote_decrypt(session->recipient_key, nonce, associated, data, size_bytes))
+    if (!maskvote_decrypt(session->recipient_key, nonce, associated, data, size_bytes, scratch))
         return false;
     session->is_confirmed = true;
     session->generation = session->challenge_generation;

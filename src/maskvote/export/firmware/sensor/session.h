@@ -40,9 +40,11 @@ bool maskvote_compute_urgency_tag(const maskvote_session *session, uint8_t tag[M
 bool maskvote_open_session(maskvote_session *session, maskvote_span challenge);
 /* Take the next sequence number, and write the OSCORE option and the payload marker. */
 void maskvote_begin_request(maskvote_session *session, maskvote_writer *writer);
-/* Encrypt what `writer` has from `plaintext_offset` on, and append the tag. */
-void maskvote_protect_request(const maskvote_session *session, maskvote_writer *writer, size_t plaintext_offset);
+/* Encrypt what `writer` has from `plaintext_offset` on, and append the tag. `scratch` has room for a datagram. */
+void maskvote_protect_request(const maskvote_session *session, maskvote_writer *writer, size_t plaintext_offset,
+                              uint8_t *scratch);
 /* Decrypt the reply to the request `sequence_number` in place. The tag follows the `size_bytes` of `data`. */
-bool maskvote_unprotect_reply(maskvote_session *session, uint32_t sequence_number, uint8_t *data, size_t size_bytes);
+bool maskvote_unprotect_reply(maskvote_session *session, uint32_t sequence_number, uint8_t *data, size_t size_bytes,
+                              uint8_t *scratch);
 
 #endif

@@ -2,6 +2,7 @@
 
 #define CHECKSUM_SIZE_BYTES 4 /* littlefs checks only its metadata */
 #define READ_SIZE_BYTES 16
+#define UNREADABLE_BYTE 0xA5 /* It differs from erased flash, so that littlefs does not program the unit again. */
 #define ERASE_CYCLES_PER_RELOCATION 500
 
 const char *const maskvote_download_names[] = {"download_0", "download_1"};
@@ -14,22 +15,54 @@ static int record_status(maskvote_storage *storage, maskvote_status status)
     return storage->failure ? LFS_ERR_IO : LFS_ERR_OK;
 }
 
-static int record_board_result(maskvote_storage *storage, bool has_succeeded)
-{
-    return record_status(storage, has_succeeded ? MASKVOTE_OK : MASKVOTE_FLASH_FAILED);
-}
-
+/* If a failed write has preceded it, littlefs has found no block to replace the worn one. */
 static int record_result(maskvote_storage *storage, bool has_succeeded)
 {
-    return record_status(storage, has_succeeded ? MASKVOTE_OK : MASKVOTE_FILE_SYSTEM_FAILED);
+    const maskvote_status failure = storage->has_failed_write ? MASKVOTE_FLASH_FAILED : MASKVOTE_FILE_SYSTEM_FAILED;
+    return record_status(storage, has_succeeded ? MASKVOTE_OK : failure);
 }
 
+/* Return LFS_ERR_OK if the start of any block is readable, so that a failure is that of one block. Otherwise the
+ * whole device has failed, and littlefs must not take its blocks for damaged, which could end in a new format. */
+static int check_device(maskvote_storage *storage)
+{
+    const maskvote_board *board = storage->board;
+    uint8_t data[READ_SIZE_BYTES];
+    bool is_readable = false;
+    for (uint32_t block = 0; block < board->flash_block_count && !is_readable; block++)
+        is_readable = board->read_flash(board->context, block * board->flash_block_size_bytes, data, sizeof data);
+    return record_status(storage, is_readable ? MASKVOTE_OK : MASKVOTE_FLASH_FAILED);
+}
+
+/* On flash with ECC, a power cut leaves a unit unreadable until it is erased. It reads as UNREADABLE_BYTE, which the
+ * checksums reject. An error would fail the whole read, and so discard the intact commits before that unit. */
 static int read_block(const struct lfs_config *config, lfs_block_t block, lfs_off_t offset, void *data, lfs_size_t size)
 {
     maskvote_storage *storage = config->context;
     const maskvote_board *board = storage->board;
+    const uint32_t unit_bytes = MASKVOTE_MIN(board->flash_program_size_bytes, READ_SIZE_BYTES);
     offset += block * config->block_size;
-    return record_board_result(storage, !storage->failure && board->read_flash(board->context, offset, data, size));
+    if (storage->failure || board->read_flash(board->context, offset, data, size))
+        return record_status(storage, MASKVOTE_OK);
+    for (uint32_t start = 0; start < size; start += unit_bytes) {
+        uint8_t *unit = (uint8_t *)data + start;
+        if (board->read_flash(board->context, offset + start, unit, unit_bytes))
+            continue;
+        if (check_device(storage))
+            return LFS_ERR_IO;
+        if (!board->read_flash(board->context, offset + start, unit, unit_bytes)) /* The device may have recovered. */
+            memset(unit, UNREADABLE_BYTE, unit_bytes);
+    }
+    return LFS_ERR_OK;
+}
+
+/* After LFS_ERR_CORRUPT, littlefs continues in another block (lfs.h). */
+static int get_write_result(maskvote_storage *storage, bool has_succeeded)
+{
+    if (has_succeeded)
+        return LFS_ERR_OK;
+    storage->has_failed_write = true;
+    return storage->failure || check_device(storage) ? LFS_ERR_IO : LFS_ERR_CORRUPT;
 }
 
 static int program_block(const struct lfs_config *config, lfs_block_t block, lfs_off_t offset, const void *data,
@@ -38,15 +71,15 @@ static int program_block(const struct lfs_config *config, lfs_block_t block, lfs
     maskvote_storage *storage = config->context;
     const maskvote_board *board = storage->board;
     offset += block * config->block_size;
-    return record_board_result(storage, !storage->failure && board->program_flash(board->context, offset, data, size));
+    return get_write_result(storage, !storage->failure && board->program_flash(board->context, offset, data, size));
 }
 
 static int erase_block(const struct lfs_config *config, lfs_block_t block)
 {
     maskvote_storage *storage = config->context;
     const maskvote_board *board = storage->board;
-    return record_board_result(storage,
-                               !storage->failure && board->erase_flash(board->context, block * config->block_size));
+    const uint32_t offset = block * config->block_size;
+    return get_write_result(storage, !storage->failure && board->erase_flash(board->context, offset));
 }
 
 static int sync_blocks(const struct lfs_config *config)

@@ -13,9 +13,10 @@
 
 typedef struct {
     const maskvote_board *board;
-    /* MASKVOTE_OK until a flash operation has failed. Every later one then fails, and the caller must send nothing. */
+    /* MASKVOTE_OK until the device or littlefs has failed. Every later call then fails, and the caller must send nothing. */
     maskvote_status failure;
-    bool is_new; /* The region had no file system at this start. */
+    bool is_new;           /* The region had no file system at this start. */
+    bool has_failed_write; /* The board has failed to program or erase a block since this start. */
     lfs_t file_system;
     lfs_file_t file;
     struct lfs_config config;

@@ -42,7 +42,8 @@ typedef struct {
     uint32_t flash_block_count;
     uint32_t flash_program_size_bytes; /* a power of two up to 256; it divides each programmed offset and size */
     /* Each returns once its change is durable, and returns false if it has failed. A write stays within one block, but
-     * may cross the chip's pages. */
+     * may cross the chip's pages. A block whose write fails is replaced by a free one. If a read fails, as after an ECC
+     * error, it is repeated for each program unit, and only the unreadable ones count as damaged. */
     bool (*read_flash)(void *context, uint32_t offset, void *data, size_t size_bytes);
     bool (*program_flash)(void *context, uint32_t offset, const void *data, size_t size_bytes);
     bool (*erase_flash)(void *context, uint32_t offset); /* one block */

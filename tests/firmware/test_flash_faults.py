@@ -1,0 +1,81 @@
+"""The C sensor's records on flash with worn blocks, unreadable units and a device that stops answering."""
+
+import random
+
+import pytest
+
+from tests.firmware.board import Flash, Status
+from tests.firmware.layers import start_layers
+from tests.firmware.test_storage import fill_records, start_with_flash
+
+RECORD_NAMES = "small", "large"
+
+
+def save_records(sensor, rng):
+    """Return their contents."""
+    contents = dict(zip(RECORD_NAMES, (rng.randbytes(200), rng.randbytes(5000)), strict=True))
+    assert all(sensor.save_record(name, content) for name, content in contents.items())
+    return contents
+
+
+def load_records(sensor):
+    return {name: sensor.load_record(name) for name in RECORD_NAMES}
+
+
+def run_with_worn_block(block_index, function_name):
+    sensor, rng = start_layers(), random.Random(block_index)
+    sensor.flash.worn_blocks[block_index] = function_name
+    for _ in range(40):
+        contents = save_records(sensor, rng)
+    assert sensor.flash.failed_write_count and sensor.start() is Status.OK
+    assert load_records(sensor) == contents
+
+
+@pytest.mark.parametrize("function_name", ["program", "erase"])
+def test_no_save_fails_with_a_worn_block(function_name):
+    for block_index in range(2, 23):
+        run_with_worn_block(block_index, function_name)
+
+
+@pytest.mark.xfail(strict=True, reason="littlefs cannot relocate its superblock")
+def test_no_save_fails_with_a_worn_superblock():
+    run_with_worn_block(1, "erase")
+
+
+def test_one_more_block_replaces_a_worn_one_with_all_records_at_their_largest():
+    for block_index in (2, 11, 23):
+        sensor = start_with_flash((4096, 16), extra_block_count=1)
+        sensor.flash.worn_blocks[block_index] = "erase"
+        fill_records(sensor, random.Random(block_index))
+
+
+def test_a_flash_that_refuses_every_write_fails_and_keeps_its_records():
+    contents = save_records(sensor := start_layers(), random.Random(0))
+    sensor.flash.worn_blocks = dict.fromkeys(range(sensor.flash.block_count), "erase")
+    assert not sensor.save_record("large", bytes(5000))
+    assert sensor.call("maskvote_run_wake") == Status.FLASH_FAILED
+    sensor.flash.worn_blocks = {}
+    assert sensor.start() is Status.OK and load_records(sensor) == contents
+
+
+class InterruptedFlash(Flash):
+    """The reads whose indexes are in `failing_reads` fail."""
+
+    read_count, failing_reads = 0, range(0)
+
+    def is_readable(self, offset, size_bytes):
+        self.read_count += 1
+        return self.read_count - 1 not in self.failing_reads
+
+
+@pytest.mark.parametrize("failure_count", [1, 2, 5, 10**6])
+def test_reads_that_fail_for_a_while_lose_no_record(failure_count):
+    contents = save_records(sensor := start_layers(flash=InterruptedFlash(23)), random.Random(0))
+    for first_index in range(60):
+        sensor.flash.read_count, sensor.flash.failing_reads = (
+            0,
+            range(first_index, first_index + failure_count),
+        )
+        assert sensor.start() is (Status.OK if failure_count < 23 else Status.FLASH_FAILED)
+        sensor.flash.failing_reads = range(0)
+        assert sensor.start() is Status.OK and load_records(sensor) == contents
