@@ -29,7 +29,7 @@ def draw_batch(rng, now):
     positive_count = rng.randint(0, clip_count) if clip_count > 1 else int(score_bin > 128)
     scores = score_bin, positive_count, rng.random() < 0.5
     clock_minutes = rng.randrange(2**32 // 60) * (source == BatchSource.FILE_TIMES)
-    outcomes = rng.choice([(), (1, (0, 0, 0, 0)), (300, (0, 1, 0, clip_count - 1))])
+    outcomes = rng.choice([(), (1, (0, 0, 0, 0)), (300, (0, 1, 0, clip_count - 1), True)])
     return Batch(
         source, draw_stamp(rng, end), end, clip_count, *declared_range, *scores, clock_minutes, *outcomes
     )

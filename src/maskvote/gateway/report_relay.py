@@ -98,10 +98,6 @@ class ReportRelay:
 
     def handle_message(self, cloud: str, message: messages.GatewayReportRequest) -> None:
         match message:
-            case messages.UploadRequest():
-                self._uploaders[cloud].handle_request(message)
-            case messages.UploadReceipt():
-                self._uploaders[cloud].handle_receipt(message)
             case messages.ClockRequest():
                 time_s = messages.limit_time_s(self._host.schedule_clock.get_time_s())
                 self._host.send(cloud, messages.ClockReply(message.sent_s, time_s))
@@ -114,6 +110,8 @@ class ReportRelay:
                     self._proof_requests.pop(message.sensor)[1](message.data)
             case messages.LabelPages():
                 self._store_pages(cloud, message)
+            case _:
+                self._uploaders[cloud].handle_message(message)
 
     def repair_row(self, table: str, key: int) -> None:
         if table == REPORT_TABLE:

@@ -19,7 +19,7 @@ MAX_BATCH_NUMBER = 2**30 - 1
 SPAN_UNIT_S = 180  # A declared range is rounded up to a multiple, so that 6 hours fit one byte.
 MAX_FILE_TIME_S = 2**32 - SPAN_UNIT_S
 NO_SCORE_BIN = 0
-NO_OUTCOMES = (0, 0, 0, 0)
+NO_OUTCOMES: tuple[int, ...] = (0, 0, 0, 0)
 THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
 URGENT_BATCH_COUNT = 3  # This many suspect batches can start an alarm.
 
@@ -49,6 +49,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     With BatchSource.FILE_TIMES, the sensor's wall clock showed the Unix minute `clock_minutes` at `end`.
     `positive_count` clips score above the release's threshold. `outcomes` counts the true and false negatives
     and the false and true positives by the sensor's own labels, and has changed `revision` times.
+    `has_used_leaks`: `outcomes` omits a clip with a leak label, because a vote has used it. A change of it
+    also raises `revision`.
     """
 
     source: BatchSource
@@ -63,6 +65,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     clock_minutes: int = 0
     revision: int = 0
     outcomes: tuple[int, ...] = NO_OUTCOMES
+    has_used_leaks: bool = False
 
     @property
     def is_imported(self) -> bool:
@@ -187,7 +190,7 @@ def _read_offset(reader: PayloadReader, base: Stamp) -> Stamp:
 
 def _encode_batch(batch: Batch, stamp: Stamp) -> bytes:
     is_mixed = batch.positive_count != batch.clip_count * (batch.score_bin > THRESHOLD_BIN)
-    outcomes = (batch.revision, *batch.outcomes) if batch.revision else ()
+    outcomes = (*[0] * batch.has_used_leaks, batch.revision, *batch.outcomes) if batch.revision else ()
     counts = (2 * batch.positive_count + bool(outcomes), *outcomes) if is_mixed or outcomes else ()
     data = encode_varint(16 * batch.clip_count + 8 * bool(counts) + 2 * batch.source + batch.is_uncertain)
     if not batch.is_imported:
@@ -218,11 +221,14 @@ def _read_batch(reader: PayloadReader, stamp: Stamp) -> Batch:
     positive_count, has_outcomes = clip_count * (score_bin > THRESHOLD_BIN), 0
     if flags & 8:
         positive_count, has_outcomes = divmod(reader.read_varint(), 2)
-    revision, *outcomes = (reader.read_varint() if has_outcomes else 0 for _ in range(1 + len(NO_OUTCOMES)))
+    revision, outcomes, has_used_leaks = 0, NO_OUTCOMES, False
+    if has_outcomes:
+        has_used_leaks = not (revision := reader.read_varint())
+        revision = revision or reader.read_varint()
+        outcomes = tuple(reader.read_varint() for _ in NO_OUTCOMES)
     if clip_count < max(1, positive_count) or has_outcomes > revision:
         raise ValueError(f"a batch's {clip_count=}, {positive_count=} or {revision=} is invalid")
     scores = score_bin, positive_count, bool(flags & 1)
-    batch = Batch(
-        source, start, end, clip_count, first_s, last_s, *scores, clock_minutes, revision, tuple(outcomes)
-    )
+    evaluation = revision, outcomes, has_used_leaks
+    batch = Batch(source, start, end, clip_count, first_s, last_s, *scores, clock_minutes, *evaluation)
     return discard_excess_outcomes(batch) if has_outcomes else batch

@@ -70,7 +70,9 @@ def get_offset_s(first: Arrival, arrival: Arrival) -> int:
     return 60 * (arrival.end.minutes - first.end.minutes) if is_stamped else arrival.time_s - first.time_s
 
 
-def score_batch(batch: Batch, scores: Sequence[tuple[int, bool]], labels: Sequence[int] = ()) -> Batch:
+def score_batch(
+    batch: Batch, scores: Sequence[tuple[int, bool]], labels: Sequence[int] = (), has_used_leaks: bool = False
+) -> Batch:
     """`scores` has each clip's (bin, is_uncertain). A leak is heard all night, hence the median.
 
     `labels` has the LabelValue by which each clip counts in the outcomes, whose sum is at most `clip_count`.
@@ -83,6 +85,8 @@ def score_batch(batch: Batch, scores: Sequence[tuple[int, bool]], labels: Sequen
         score_bin=bins[(len(bins) - 1) // 2],
         positive_count=sum(score_bin > THRESHOLD_BIN for score_bin in bins) * batch.clip_count // len(bins),
         is_uncertain=2 * sum(is_uncertain for _, is_uncertain in scores) > len(bins),
-        revision=batch.revision + (tuple(outcomes) != batch.outcomes),
+        revision=batch.revision
+        + ((tuple(outcomes), has_used_leaks) != (batch.outcomes, batch.has_used_leaks)),
         outcomes=tuple(outcomes),
+        has_used_leaks=has_used_leaks,
     )

@@ -122,15 +122,13 @@ class ClipHistory:
             self._save_releases()
 
         def score_rows(number: int, batch: Batch, rows: Sequence[int]) -> Batch:
-            labels = [
-                int(
-                    is_unused[row]
-                    and records[row].earlier_batch_number != number
-                    and (self._get_imported_label(records[row]) or self.clips.label_values[row])
-                )
-                for row in (() if journal.has_uniform_label(number) else rows)
-            ]
-            return batching.score_batch(batch, [scores[row] for row in rows], labels)
+            labels, has_used_leaks = [], False
+            for row in () if journal.has_uniform_label(number) else rows:
+                label = self._get_imported_label(records[row]) or int(self.clips.label_values[row])
+                label *= records[row].earlier_batch_number != number
+                labels.append(label if is_unused[row] else LabelValue.UNKNOWN)
+                has_used_leaks |= label == LabelValue.LEAK and not is_unused[row]
+            return batching.score_batch(batch, [scores[row] for row in rows], labels, has_used_leaks)
 
         first_number = rescoring.find_first_rescored_number(journal)
         evaluated_numbers, changed_numbers = set(rescoring.list_evaluated_numbers(journal)), []
@@ -146,7 +144,13 @@ class ClipHistory:
             elif number < first_number or release == entry.release:
                 continue
             if releases.first_number <= entry.release <= release and entry.batch.score_bin != NO_SCORE_BIN:
-                batch = replace(entry.batch, revision=batch.revision, outcomes=batch.outcomes)
+                held = entry.batch
+                batch = replace(
+                    batch,
+                    score_bin=held.score_bin,
+                    positive_count=held.positive_count,
+                    is_uncertain=held.is_uncertain,
+                )
             journal.rescore_batch(number, batch, release)
             changed_numbers.append(number)
         if changed_numbers:
