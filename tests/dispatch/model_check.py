@@ -40,6 +40,7 @@ OPERATION_WEIGHTS = {
     "rotation": 1,
     "fault": 7,
 }
+NEUTRAL_OPERATIONS = ("fault", "rotation")
 SCORES = {"L": 24, "F": 4, "N": -8, "Q": -24, "?": 24}  # loud, faint, nearly loud, quiet, uncertain
 THRESHOLDS = (-16, 0, 0, 8)
 CLIP_SCHEDULES_H = ((2,), (-1,), (-1, 2, 3))  # from the midnight within the night
@@ -150,14 +151,14 @@ class ModelCheck:
 
     def run_rescore(self):
         sensor = self.random.randrange(2)
-        recorder, script, model = (
-            self.recorders[sensor],
-            self.cluster.scripts[sensor],
-            self.model.sensors[sensor],
-        )
-        if model.is_revoked or recorder.unsent:
+        if self.model.sensors[sensor].is_revoked or self.recorders[sensor].unsent:
             return "skipped"
-        letters = self.random.choices("LLQQN", k=self.random.choice((3, 4)))
+        letters = "".join(self.random.choices("LLQQN", k=self.random.choice((3, 4))))
+        self.rescore_nights(sensor, letters)
+        return sensor, letters
+
+    def rescore_nights(self, sensor, letters):
+        recorder, script = self.recorders[sensor], self.cluster.scripts[sensor]
         self.cluster.deploy_release()
         script.release = self.cluster.take_snapshot().release_number
         first_numbers = recorder.first_batches[-len(letters) :]
@@ -170,8 +171,7 @@ class ModelCheck:
                     batch, score_bin=scored.score_bin, positive_count=positive_count, is_uncertain=False
                 )
         self.cluster.run_fetch(sensor, first_numbers[0])
-        model.rescore_nights([SCORES[letter] for letter in letters])
-        return sensor, "".join(letters)
+        self.model.sensors[sensor].rescore_nights([SCORES[letter] for letter in letters])
 
     def run_threshold(self):
         self.cluster.set_threshold(threshold := self.random.choice(THRESHOLDS))
@@ -282,8 +282,11 @@ class ModelCheck:
         weights = OPERATION_WEIGHTS
         for name in self.random.choices(list(weights), list(weights.values()), k=operation_count):
             self.trace.append(name)
+            previous = self.cluster.read_state() if name in NEUTRAL_OPERATIONS else None
             self.trace[-1] += f" {getattr(self, f'run_{name}')()} @{self.day}"
             self.compare_nodes(is_settled=name == "night")
+            if previous is not None:
+                require_equal(f"state after {name}", previous, self.cluster.read_state())
         self.trace.append("end of the fault")
         self.cluster.end_fault()
         self.compare_nodes(is_settled=True)
@@ -291,11 +294,15 @@ class ModelCheck:
     def compare_nodes(self, is_settled=False):
         if not is_settled:
             self.cluster.wait_until_settled()
-        for cloud in self.cluster.list_running():
+        first, *others = clouds = self.cluster.list_running()
+        for cloud in clouds:
             self.compare_nights(cloud)
-            self.compare_histories(cloud)
-            self.compare_list(cloud)
-            self.compare_labels(cloud)
+        self.compare_histories(first)
+        self.compare_list(first)
+        self.compare_labels(first)
+        expected = self.cluster.read_state(first)
+        for cloud in others:
+            require_equal(f"state of cloud node {cloud}", expected, self.cluster.read_state(cloud))
 
     def compare_nights(self, cloud):
         for sensor, (recorder, model) in enumerate(zip(self.recorders, self.model.sensors, strict=True)):

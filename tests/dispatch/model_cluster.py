@@ -45,10 +45,10 @@ def patch_cloud_nodes():
 
 
 class VisibleState(NamedTuple):
-    """What an operator can read from one node, apart from the times at which it has logged events."""
+    """What an operator can read from one node. `events` has (ID, group ID), and `labels` whole hours."""
 
     rows: list
-    event_ids: list
+    events: list
     labels: list
 
 
@@ -167,11 +167,11 @@ class ModelCluster(DispatchCluster):
         return text.replace("-", "-g") if is_group else text
 
     def read_state(self, cloud=None):
-        rows, labels = self.list_alarms(cloud).alarms, resolve_labels(self.take_snapshot(cloud).labels)
+        labels = resolve_labels(self.take_snapshot(cloud).labels).tolist()
         return VisibleState(
-            [replace(row, is_current=True) for row in rows],
-            sorted(event.id for event in self.list_events(cloud)),
-            labels[["sensor", "start_s", "end_s", "value"]].tolist(),
+            [replace(row, is_current=True) for row in self.list_alarms(cloud).alarms],
+            sorted((event.id, event.group_id) for event in self.list_events(cloud)),
+            [(sensor, start_s // 3600, end_s // 3600, value) for _, sensor, start_s, end_s, value in labels],
         )
 
     def read_histories(self, cloud):
