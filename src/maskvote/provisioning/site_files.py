@@ -9,7 +9,7 @@ from maskvote.recordings import coordinates
 from maskvote.recordings.tables import (
     CONTROL_CHARACTER,
     Table,
-    is_missing_value,
+    is_empty_cell,
     read_table,
     unescape_formula,
 )
@@ -49,8 +49,10 @@ def _parse_texts(table: Table, column: str) -> list[str] | None:
     """A line break within a cell becomes a space."""
     if column not in table.columns:
         return None
-    cells = table.columns[column]
-    texts = ["" if is_missing_value(cell) else " ".join(unescape_formula(cell).split()) for cell in cells]
+    texts = [
+        "" if is_empty_cell(table, index, column) else " ".join(unescape_formula(cell).split())
+        for index, cell in enumerate(table.columns[column])
+    ]
     for index, text in enumerate(texts):
         if len(text) > MAX_TEXT_LENGTH:
             problem = f"has {len(text)} characters, expected at most {MAX_TEXT_LENGTH}"

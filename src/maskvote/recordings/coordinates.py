@@ -2,7 +2,7 @@
 
 import re
 
-from maskvote.recordings.tables import Table, is_missing_value, unescape_formula
+from maskvote.recordings.tables import Table, is_empty_cell, unescape_formula
 
 COLUMNS = ("latitude", "longitude")
 
@@ -13,6 +13,12 @@ _ANGLE = re.compile(
     rf"(?P<prefix>[-+NSEW]?) ?(?:(?P<decimal>(?:{_NUMBER})(?:E[-+]?[0-9]{{1,2}})?) ?°?"
     rf"|(?P<degrees>[0-9]+) ?° ?(?P<minutes>{_NUMBER}) ?'(?: ?(?P<seconds>{_NUMBER}) ?(?:\"|''))?)"
     r" ?(?P<suffix>[NSEW]?)"
+)
+# Without the signs for degrees and minutes, only a hemisphere's letter tells an angle from a grouped number.
+_UNSIGNED_ANGLE = re.compile(
+    r"(?=[NSEW]|.*[NSEW]$)(?P<prefix>[NSEW]?) ?(?P<degrees>[0-9]{1,3})(?: ?[°D] ?|[-: ])"
+    r"(?P<minutes>[0-9]{1,2}(?:\.[0-9]+(?! ?'? ?[-:]?[0-9]))?) ?'?"
+    r"(?:(?:(?<=')|[-: ]) ?(?P<seconds>[0-9]{1,2}(?:\.[0-9]+)?) ?(?:\"|'')?)? ?(?P<suffix>[NSEW]?)"
 )
 _SPELLINGS = str.maketrans(",\u2212\u2013\u00ba\u2032\u2019\u2033\u201d", ".--°''\"\"")
 _MAX_CELL_LENGTH = 64
@@ -51,14 +57,14 @@ def parse_positions(table: Table) -> tuple[Degrees, Degrees]:
 
 def _parse_angle(table: Table, row_index: int, column: str) -> float | None:
     cell, hemispheres = unescape_formula(table.columns[column][row_index]), _HEMISPHERES[column]
-    if not cell or is_missing_value(cell):
+    if is_empty_cell(table, row_index, column):
         return None
     text = " ".join(cell.upper().translate(_SPELLINGS).split())
-    if match := len(text) <= _MAX_CELL_LENGTH and _ANGLE.fullmatch(text):
+    if match := len(text) <= _MAX_CELL_LENGTH and (_ANGLE.fullmatch(text) or _UNSIGNED_ANGLE.fullmatch(text)):
         sign = match["prefix"] + match["suffix"]
         minutes, seconds = (float(match[name] or 0) for name in ("minutes", "seconds"))
         if sign in ("", "+", "-", *hemispheres) and max(minutes, seconds) < 60:
-            degrees = float(match["decimal"] or match["degrees"]) + minutes / 60 + seconds / 3600
+            degrees = float(match["degrees"] or match["decimal"]) + minutes / 60 + seconds / 3600
             return -degrees if sign in ("-", hemispheres[1]) else degrees
     problem = f"is not a {column} in degrees, such as -12.3456 or 12° 20' 44\" {hemispheres[1]}"
     raise table.create_error(row_index, column, problem)

@@ -52,6 +52,15 @@ def is_missing_value(cell: str) -> bool:
     return cell.casefold() in _MISSING_VALUES or bool(_FORMULA_ERROR.fullmatch(cell))
 
 
+def is_empty_cell(table: "Table", row_index: int, column: str) -> bool:
+    """Whether the cell states that it has no value. A formula's error says nothing, so it clears none."""
+    cell = table.columns[column][row_index]
+    if _FORMULA_ERROR.fullmatch(cell):
+        problem = "is a spreadsheet's error; correct the formula, or leave the cell empty for no value"
+        raise table.create_error(row_index, column, problem)
+    return not cell or is_missing_value(cell)
+
+
 def _find_rounded_number(cells: Iterable[str]) -> str | None:
     """Return one of the distinct `cells` that has lost digits as a floating-point number."""
     long_numbers = []
