@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from maskvote.cloud.api.webhook_forwarder import Webhook
+from maskvote.cloud.api.webhook_delivery import Webhook
 from maskvote.cloud.api.webhook_outbox import Message, Outbox
 from maskvote.cloud.dispatch import cursors
 from maskvote.cloud.dispatch.actions import get_actions
@@ -81,22 +81,22 @@ def test_a_cursor_continues_on_another_node_with_every_change_and_action():
 
 def deliver_messages(outbox, refused=()):
     delivered = []
-    for _ in range(9):
-        if (message := outbox.find_next_message()) is not None:
-            (outbox.record_failure if message.id in refused else outbox.record_delivery)(message)
-            delivered += [message.id] * (message.id not in refused)
+    for alarm_id in outbox.list_pending_alarms():
+        while (message := outbox.find_next_message(alarm_id)) and message.id not in refused:
+            outbox.record_delivery(message)
+            delivered.append(message.id)
     return delivered
 
 
 def test_the_outbox_keeps_each_alarms_order_and_repeats_what_follows_a_late_event(tmp_path):
     messages = {name: Message(name, name[0], int(name[1]), b"") for name in ("a1", "a2", "a3", "b1", "b2")}
-    outbox = Outbox(tmp_path / "state")
+    outbox = Outbox(tmp_path / "state", "cluster")
     outbox.add_messages([messages[name] for name in ("a1", "a3", "b1", "b2")], "first")
     assert deliver_messages(outbox, refused=["a1"]) == ["b1", "b2"]
     with pytest.raises(InputError, match="another forwarder"):
-        Outbox(tmp_path / "state")
+        Outbox(tmp_path / "state", "cluster")
     outbox.close()
-    outbox = Outbox(tmp_path / "state")
+    outbox = Outbox(tmp_path / "state", "cluster")
     assert (outbox.get_cursor(), deliver_messages(outbox)) == ("first", ["a1", "a3"])
     outbox.add_messages(messages.values(), "second")
     assert deliver_messages(outbox) == ["a2", "a3"]
@@ -107,12 +107,12 @@ def add_stream(outbox, names, incarnation=0):
     messages = [
         Message(name, name[0].lower(), int(name[1:]), b"" if name.islower() else None) for name in names
     ]
-    outbox.add_messages(messages, "cursor", True, incarnation)
+    outbox.add_messages(messages, "cursor", incarnation=incarnation)
     outbox.discard_missing_events(lambda lost: lost[0]._replace(id="-" + "".join(m.id for m in lost)))
 
 
 def test_the_outbox_reports_the_events_that_a_restore_has_discarded(tmp_path):
-    outbox = Outbox(tmp_path / "state")
+    outbox = Outbox(tmp_path / "state", "cluster")
     add_stream(outbox, ["a1", "a2", "a3", "b1", "c1", "C2", "d1", "D2"])
     assert deliver_messages(outbox) == ["a1", "a2", "a3", "b1", "c1", "d1"]
     add_stream(outbox, ["a1", "c1", "C2", "d1", "a9"], incarnation=7)
@@ -123,7 +123,7 @@ def test_the_outbox_reports_the_events_that_a_restore_has_discarded(tmp_path):
 
 @pytest.mark.parametrize(("late", "expected"), [("a2", ["-a3", "a1", "a2"]), ("A2", ["-a3", "a1"])])
 def test_the_outbox_discards_a_lone_nodes_verdict_that_a_command_has_prevented(tmp_path, late, expected):
-    outbox = Outbox(tmp_path / "state")
+    outbox = Outbox(tmp_path / "state", "cluster")
     add_stream(outbox, ["a1", "a3"])
     assert deliver_messages(outbox) == ["a1", "a3"]
     add_stream(outbox, [late])
@@ -131,7 +131,10 @@ def test_the_outbox_discards_a_lone_nodes_verdict_that_a_command_has_prevented(t
 
 
 def test_an_expired_event_is_not_reported_as_discarded(tmp_path):
-    outbox, names = Outbox(tmp_path / "state"), [f"A{index + 2}" for index in range(MAX_EVENT_COUNT)]
+    outbox, names = (
+        Outbox(tmp_path / "state", "cluster"),
+        [f"A{index + 2}" for index in range(MAX_EVENT_COUNT)],
+    )
     add_stream(outbox, ["a1", *names])
     assert deliver_messages(outbox) == ["a1"]
     add_stream(outbox, names, incarnation=7)

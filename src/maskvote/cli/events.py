@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import sqlite3
 import sys
 import time
 from contextlib import closing
@@ -14,7 +15,7 @@ import typer
 from maskvote.cli.dispatch import GroupRadiusOption
 from maskvote.cli.operator_options import Session
 from maskvote.cli.output import print_encoded_json
-from maskvote.errors import InputError
+from maskvote.errors import InputError, StorageError
 
 
 def print_events(session: Session, cursor: str | None, is_following: bool, radius_m: int | None) -> None:
@@ -48,7 +49,8 @@ def run_forward_command(
     """Post each event to a webhook, at least once and in order per alarm, until Ctrl-C.
 
     MASKVOTE_WEBHOOK_AUTHORIZATION is sent as the Authorization header."""
-    from maskvote.cloud.api.webhook_forwarder import Forwarder, Webhook
+    from maskvote.cloud.api.webhook_delivery import Webhook
+    from maskvote.cloud.api.webhook_forwarder import Forwarder
     from maskvote.cloud.api.webhook_outbox import Outbox
     from maskvote.cloud.dispatch.views import EventType
 
@@ -56,13 +58,17 @@ def run_forward_command(
     if unknown := [name for name in selected if name not in get_args(EventType)]:
         raise InputError(f"--types has {unknown[0]!r}; expected some of {','.join(get_args(EventType))}")
     webhook = Webhook(url, os.environ.get("MASKVOTE_WEBHOOK_AUTHORIZATION"))
+    cluster_id = session.client.known_clouds.anchor.cluster_id
     if state_file is None:
-        name = hashlib.sha256(session.client.known_clouds.anchor.cluster_id + url.encode()).hexdigest()[:16]
+        name = hashlib.sha256(cluster_id + url.encode()).hexdigest()[:16]
         directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
         state_file = directory / "maskvote" / f"forwarder-{name}.sqlite"
-    with closing(Outbox(state_file)) as outbox:
-        forwarder = Forwarder(session.client, webhook, outbox, selected, group_radius_m)
-        if skips_history:
-            forwarder.skip_history()
-        print(f"Forwarding events, with the state in {state_file}.", file=sys.stderr, flush=True)
-        forwarder.run_forever()
+    try:
+        with closing(Outbox(state_file, cluster_id.hex())) as outbox:
+            forwarder = Forwarder(session.client, webhook, outbox, selected, group_radius_m)
+            if skips_history:
+                forwarder.skip_history()
+            print(f"Forwarding events, with the state in {state_file}.", file=sys.stderr, flush=True)
+            forwarder.run_forever()
+    except sqlite3.Error as error:
+        raise StorageError(f"cannot read or write the state file {state_file}: {error}") from error

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 from aiohttp import web
+from msgspec.structs import replace
 
 from maskvote.cloud.api import queries
 from maskvote.cloud.api.alarm_reads import parse_group_radius_m
@@ -42,7 +43,8 @@ class EventReader:
         is_current = await self._field.authorize_alarm_read(request)
         limit = parse_integer(request, "limit", DEFAULT_EVENT_COUNT, 1, MAX_EVENT_COUNT)
         arguments = request.query.get("after"), limit, parse_group_radius_m(request), is_current
-        return await asyncio.to_thread((await self._get_stream()).read_page, *arguments)
+        page = await asyncio.to_thread((await self._get_stream()).read_page, *arguments)
+        return replace(page, time_s=self._node.reports.clock.get_time_s())
 
     async def get_sensor(self, request: web.Request) -> views.SensorDetails:
         is_current, node = await self._field.authorize_alarm_read(request), self._node

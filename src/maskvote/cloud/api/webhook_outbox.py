@@ -1,33 +1,43 @@
 """The forwarder's durable state: its cursor, and each event with whether the webhook has accepted it."""
 
+import json
 import sqlite3
-from collections.abc import Callable, Iterable
+import time
+from collections.abc import Callable, Container, Iterable
 from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
 from maskvote.errors import InputError
 
-_FORMAT = 2
+SOURCE_PREFIX = "urn:maskvote:"  # of a CloudEvent's `source`, before the cluster's ID
+_FORMAT = 3
 # `is_missing`: the stream has started again before this event, and has yet to repeat it.
 # `is_overtaken`: an earlier event of its alarm has arrived since, so it is sent again once it is repeated.
 _SCHEMA = f"""
 BEGIN;
-CREATE TABLE stream (cursor TEXT, incarnation INTEGER NOT NULL);
-INSERT INTO stream VALUES (NULL, 0);
+CREATE TABLE stream (cursor TEXT, incarnation INTEGER NOT NULL, cluster_id TEXT, first_run_s REAL);
+INSERT INTO stream VALUES (NULL, 0, NULL, NULL);
 CREATE TABLE events (
     id TEXT NOT NULL UNIQUE, alarm_id TEXT NOT NULL, sequence INTEGER NOT NULL, body BLOB,
-    sensor_id TEXT NOT NULL, is_pending INTEGER NOT NULL, failure_count INTEGER NOT NULL DEFAULT 0,
+    sensor_id TEXT NOT NULL, is_pending INTEGER NOT NULL,
     is_missing INTEGER NOT NULL DEFAULT 0, is_overtaken INTEGER NOT NULL DEFAULT 0
 );
 CREATE INDEX alarm_events ON events (alarm_id, sequence);
 CREATE INDEX sensor_events ON events (sensor_id);
-CREATE INDEX pending_events ON events (failure_count) WHERE is_pending;
+CREATE INDEX pending_events ON events (is_pending) WHERE is_pending;
 CREATE INDEX missing_events ON events (alarm_id, sequence) WHERE is_missing;
 PRAGMA user_version = {_FORMAT};
 COMMIT;
 """
-
+# Format 2 also has a column `failure_count`, which is no longer used.
+_MIGRATION_FROM_2 = """
+BEGIN;
+ALTER TABLE stream ADD COLUMN cluster_id TEXT;
+ALTER TABLE stream ADD COLUMN first_run_s REAL;
+PRAGMA user_version = 3;
+COMMIT;
+"""
 
 NOTICE_SEQUENCE = -1  # A notice of discarded events precedes its alarm's other pending messages.
 
@@ -44,7 +54,7 @@ class Message(NamedTuple):
 class Outbox:
     """It locks its file, since two forwarders would break the order."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, cluster_id: str) -> None:
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
             path.touch(0o600)
@@ -54,12 +64,35 @@ class Outbox:
             )
             if not database.execute("SELECT 1 FROM sqlite_master").fetchone():
                 database.executescript(_SCHEMA)
+            if database.execute("PRAGMA user_version").fetchone()[0] == 2:
+                database.executescript(_MIGRATION_FROM_2)
             if (number := database.execute("PRAGMA user_version").fetchone()[0]) != _FORMAT:
                 raise sqlite3.DatabaseError(f"it has format {number}, expected {_FORMAT}")
+            held_id = self._adopt_cluster(cluster_id)
         except (OSError, sqlite3.Error) as error:
             raise InputError(
                 f"cannot open the state file {path}, or another forwarder has it: {error}"
             ) from error
+        if held_id != cluster_id:  # Its events have the same IDs as this cluster's.
+            self.close()
+            raise InputError(
+                f"the state file {path} is of cluster {held_id}, not {cluster_id}; pass another --state-file"
+            )
+
+    def _adopt_cluster(self, cluster_id: str) -> str:
+        """Return the cluster that the file belongs to. A migrated file names it only in its messages."""
+        with self._database as database:
+            if (held_id := database.execute("SELECT cluster_id FROM stream").fetchone()[0]) is None:
+                row = database.execute(
+                    "SELECT body FROM events WHERE body NOT NULL ORDER BY rowid DESC"
+                ).fetchone()
+                held_id = json.loads(row[0])["source"].removeprefix(SOURCE_PREFIX) if row else cluster_id
+                database.execute("UPDATE stream SET cluster_id = ?, first_run_s = ?", (held_id, time.time()))
+        return str(held_id)
+
+    def get_first_run_s(self) -> float:
+        """Return when a forwarder first opened this file, by this machine's clock."""
+        return float(self._database.execute("SELECT first_run_s FROM stream").fetchone()[0])
 
     def close(self) -> None:
         self._database.close()
@@ -69,7 +102,11 @@ class Outbox:
         return cursor
 
     def add_messages(
-        self, messages: Iterable[Message], cursor: str | None, is_pending: bool = True, incarnation: int = 0
+        self,
+        messages: Iterable[Message],
+        cursor: str | None,
+        skipped_ids: Container[str] = (),
+        incarnation: int = 0,
     ) -> None:
         """Ignore known messages. A late one repeats its alarm's later ones, so that the latest comes last."""
         with self._database as database:
@@ -77,7 +114,7 @@ class Outbox:
             if database.execute(update, (incarnation,)).rowcount:
                 database.execute("UPDATE events SET is_missing = 1 WHERE sequence != ?", (NOTICE_SEQUENCE,))
             for message in messages:
-                if self._insert_message(message, is_pending):
+                if self._insert_message(message, is_pending := message.id not in skipped_ids):
                     database.execute(
                         "UPDATE events SET is_missing = 1, "
                         "is_overtaken = is_overtaken OR (? AND body NOT NULL) "
@@ -92,8 +129,8 @@ class Outbox:
                     )
             database.execute("UPDATE stream SET cursor = ?1 WHERE cursor IS NOT ?1", (cursor,))
 
-    def discard_missing_events(self, build_notice: Callable[[list[Message]], Message]) -> None:
-        """Call this at the end of a current stream. An affected alarm gets a notice, then its events."""
+    def discard_missing_events(self, build_notice: Callable[[list[Message]], Message]) -> list[str]:
+        """Call this at the end of a current stream. Return the alarms that get a notice and their events."""
         with self._database as database:
             query = (
                 "SELECT id, alarm_id, sequence, body FROM events WHERE is_missing ORDER BY alarm_id, sequence"
@@ -108,10 +145,14 @@ class Outbox:
                 )
                 database.execute(update, (alarm_id, NOTICE_SEQUENCE))
                 self._insert_message(build_notice(list(messages))._replace(sequence=NOTICE_SEQUENCE), True)
+        return [message.alarm_id for message in discarded]
 
     def _insert_message(self, message: Message, is_pending: bool) -> bool:
         """Return whether it is new."""
-        insertion = "INSERT OR IGNORE INTO events VALUES (?, ?, ?, ?, ?, ?, 0, 0, 0)"
+        insertion = (
+            "INSERT OR IGNORE INTO events (id, alarm_id, sequence, body, sensor_id, is_pending) "
+            "VALUES (?, ?, ?, ?, ?, ?)"
+        )
         values = *message, message.alarm_id.rsplit("-", 1)[0], is_pending and message.body is not None
         return bool(self._database.execute(insertion, values).rowcount)
 
@@ -125,20 +166,19 @@ class Outbox:
         )
         return bool(self._database.execute(query, (message.id,)).fetchone()[0] >= MAX_EVENT_COUNT)
 
-    def find_next_message(self) -> Message | None:
-        """Alarms whose delivery has failed come last, so that a refused message blocks only its own alarm."""
+    def list_pending_alarms(self) -> list[str]:
+        """Return them in the order of their events' arrival."""
+        rows = self._database.execute("SELECT rowid, alarm_id FROM events WHERE is_pending").fetchall()
+        return [alarm_id for _, alarm_id in sorted(rows)]
+
+    def find_next_message(self, alarm_id: str) -> Message | None:
         row = self._database.execute(
-            "SELECT id, alarm_id, sequence, body FROM events WHERE is_pending AND alarm_id = "
-            "(SELECT alarm_id FROM events WHERE is_pending ORDER BY failure_count, rowid LIMIT 1) "
-            "ORDER BY sequence, rowid LIMIT 1"
+            "SELECT id, alarm_id, sequence, body FROM events INDEXED BY alarm_events "
+            "WHERE alarm_id = ? AND is_pending ORDER BY sequence, rowid LIMIT 1",
+            (alarm_id,),
         ).fetchone()
         return Message(*row) if row else None
 
     def record_delivery(self, message: Message) -> None:
         with self._database as database:
             database.execute("UPDATE events SET is_pending = 0 WHERE id = ?", (message.id,))
-
-    def record_failure(self, message: Message) -> None:
-        with self._database as database:
-            update = "UPDATE events SET failure_count = failure_count + 1 WHERE alarm_id = ? AND is_pending"
-            database.execute(update, (message.alarm_id,))

@@ -57,6 +57,7 @@ class EventPage(msgspec.Struct, frozen=True):
     """The next request passes `cursor` as `after`; at once if `has_more`.
 
     A restore after disk loss changes `incarnation`. The stream then starts again, without the lost events.
+    `time_s` is the cluster's time at the reply.
     """
 
     events: list[Event]
@@ -64,6 +65,7 @@ class EventPage(msgspec.Struct, frozen=True):
     has_more: bool
     is_current: bool
     incarnation: int
+    time_s: int = 0
 
 
 class NightRow(msgspec.Struct, frozen=True, gc=False):

@@ -1,0 +1,152 @@
+"""Posts the outbox's messages to a webhook, so that one that fails or hangs delays only its own alarm."""
+
+import asyncio
+import heapq
+import math
+import sys
+import time
+from collections import OrderedDict
+from collections.abc import Iterable
+from importlib.metadata import version
+from queue import Empty, SimpleQueue
+from threading import Thread
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from maskvote.cloud.api.webhook_outbox import Message, Outbox
+from maskvote.errors import InputError
+
+REQUEST_TIMEOUT_S = 30.0
+MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 30.0
+# Requests overlap only once the latest seems to hang: it has lasted MIN_OVERLAP_DELAY_S, and
+# SLOW_REPLY_FACTOR times as long as the last accepted one. So a merely slow webhook gets one at a time.
+MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR = 0.5, 4
+LOG_INTERVAL_S = 1.0
+MEDIA_TYPE = "application/cloudevents+json; charset=utf-8"
+
+
+class Webhook:
+    """It follows no redirect, since that would turn the POST into a GET. No message shows its URL's path."""
+
+    def __init__(self, url: str, authorization: str | None) -> None:
+        try:
+            parts = urlsplit(url)
+            self._host, self._port = (parts.hostname or "").encode("idna").decode(), parts.port
+        except ValueError as error:
+            raise InputError(f"the webhook's URL is malformed: {error}") from error
+        self._scheme, self._path, self._query = parts.scheme, parts.path or "/", parts.query
+        if parts.scheme not in ("http", "https") or not self._host or parts.username is not None:
+            raise InputError("expected a webhook's URL such as https://HOST/PATH, without a user name")
+        if not ((self._path + self._query).isascii() and url.isprintable()) or " " in url:
+            raise InputError("the webhook's URL has a space or a character outside ASCII; percent-encode it")
+        if authorization is not None and not (authorization.isascii() and authorization.isprintable()):
+            raise InputError("MASKVOTE_WEBHOOK_AUTHORIZATION must be one line of ASCII")
+        self._headers = {"Content-Type": MEDIA_TYPE, "User-Agent": f"maskvote/{version('maskvote')}"}
+        if authorization:
+            self._headers["Authorization"] = authorization
+
+    def post_body(self, body: bytes) -> str | None:
+        """Return why the webhook has not accepted `body`, or None if it has."""
+        return asyncio.run(self._send_request(body))
+
+    async def _send_request(self, body: bytes) -> str | None:
+        import aiohttp  # It takes 0.2 s, and `alarms --events` imports this module too.
+        from yarl import URL
+
+        authority = f"[{self._host}]" if ":" in self._host else self._host
+        authority += "" if self._port is None else f":{self._port}"
+        target = self._path + f"?{self._query}" * bool(self._query)
+        url = URL(f"{self._scheme}://{authority}{target}", encoded=True)
+        try:
+            async with (
+                aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)) as session,
+                session.post(url, data=body, headers=self._headers, allow_redirects=False) as response,
+            ):
+                return None if 200 <= response.status < 300 else f"HTTP status {response.status}"
+        except TimeoutError:
+            return f"no reply within {REQUEST_TIMEOUT_S:g} s"
+        except (OSError, aiohttp.ClientError) as error:
+            return f"{type(error).__name__}: {error}".replace(str(url), authority)
+
+
+class Retry(NamedTuple):
+    due_s: float
+    alarm_id: str
+
+
+class Outcome(NamedTuple):
+    message: Message
+    problem: str | None
+
+
+class Deliverer:
+    """Invariant: an alarm with pending messages is in exactly one of `_ready`, `_retries` and `_starts_s`.
+
+    Retry times are not stored, so a restart tries each alarm at once.
+    """
+
+    def __init__(self, webhook: Webhook, outbox: Outbox) -> None:
+        self._webhook, self._outbox = webhook, outbox
+        self._ready: OrderedDict[str, None] = OrderedDict()  # whose last attempt, if any, has succeeded
+        self._retries: list[Retry] = []  # a heap
+        self._starts_s: dict[str, float] = {}  # of the running requests, in order
+        self._delays_s: dict[str, float] = {}  # of the alarms whose last attempt has failed
+        self._outcomes: SimpleQueue[Outcome | Exception] = SimpleQueue()
+        self._overlap_delay_s, self._is_retry_next, self._log_s = MIN_OVERLAP_DELAY_S, False, -math.inf
+
+    def add_alarms(self, alarm_ids: Iterable[str]) -> None:
+        """Call this with the alarms that may have new messages in the outbox."""
+        for alarm_id in alarm_ids:
+            if alarm_id not in self._starts_s and alarm_id not in self._delays_s:
+                self._ready[alarm_id] = None
+
+    def run_step(self, timeout_s: float) -> None:
+        """Start a request if one is due, and wait for at most `timeout_s` until any ends."""
+        latest_start_s = next(reversed(self._starts_s.values()), -math.inf)
+        if time.monotonic() >= latest_start_s + self._overlap_delay_s and (message := self._take_message()):
+            self._starts_s[message.alarm_id] = time.monotonic()
+            Thread(target=self._post_message, args=(message,), daemon=True).start()
+        try:
+            outcome = self._outcomes.get(timeout=timeout_s)
+        except Empty:
+            return
+        if isinstance(outcome, Exception):
+            raise outcome
+        self._record_outcome(outcome)
+
+    def _take_message(self) -> Message | None:
+        """First attempts and retries alternate, so that no number of either delays the other kind."""
+        while (is_due := bool(self._retries) and self._retries[0].due_s <= time.monotonic()) or self._ready:
+            is_retry = is_due and (self._is_retry_next or not self._ready)
+            alarm_id = (
+                heapq.heappop(self._retries).alarm_id if is_retry else self._ready.popitem(last=False)[0]
+            )
+            if (message := self._outbox.find_next_message(alarm_id)) is not None:
+                self._is_retry_next = not is_retry
+                return message
+            self._delays_s.pop(alarm_id, None)
+        return None
+
+    def _post_message(self, message: Message) -> None:
+        try:
+            self._outcomes.put(Outcome(message, self._webhook.post_body(message.body or b"")))
+        except Exception as error:
+            self._outcomes.put(error)
+
+    def _record_outcome(self, outcome: Outcome) -> None:
+        alarm_id, now_s = outcome.message.alarm_id, time.monotonic()
+        duration_s, previous_delay_s = now_s - self._starts_s.pop(alarm_id), self._delays_s.pop(alarm_id, 0.0)
+        if outcome.problem is None:
+            self._overlap_delay_s = max(MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR * duration_s)
+            # If an earlier event has arrived during the request, this one must follow it again.
+            if self._outbox.find_next_message(alarm_id) == outcome.message:
+                self._outbox.record_delivery(outcome.message)
+            self._ready[alarm_id] = None
+            self._ready.move_to_end(alarm_id, last=False)
+            return
+        self._delays_s[alarm_id] = min(max(2 * previous_delay_s, MIN_RETRY_DELAY_S), MAX_RETRY_DELAY_S)
+        heapq.heappush(self._retries, Retry(now_s - duration_s + self._delays_s[alarm_id], alarm_id))
+        if now_s >= self._log_s + LOG_INTERVAL_S:
+            self._log_s, count = now_s, len(self._delays_s)
+            text = f"Retrying event {outcome.message.id!r}: {outcome.problem}. Failing alarms: {count}"
+            print(text, file=sys.stderr, flush=True)
