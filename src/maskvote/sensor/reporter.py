@@ -153,10 +153,10 @@ class Reporter:
         elif request.is_query:  # The batch's own stamp has the shortest offset, and its counts are optional.
             single, batch = candidates[-1][1], replace(report.batches[0], revision=0)
             shortest = replace(single, stamp=now if batch.is_imported else batch.end, batches=(batch,))
-            uniform = replace(batch, positive_count=batch.clip_count * (batch.score_bin > THRESHOLD_BIN))
-            candidates += [
-                (request, item) for item in (single, shortest, replace(shortest, batches=(uniform,)))
-            ]
+            candidates += [(request, single), (request, shortest)]
+            if batch.source != BatchSource.STAMPS:  # With its file times, it may fit no new journal either.
+                uniform = replace(batch, positive_count=batch.clip_count * (batch.score_bin > THRESHOLD_BIN))
+                candidates.append((request, replace(shortest, batches=(uniform,))))
         for base, candidate in candidates:
             data = reports.encode_report(candidate, key, request.held_release)
             extended = replace(base, sections=base.sections | {RequestSection.REPORT: data})

@@ -21,6 +21,7 @@ static const struct {
     {"journal", FIELD_BYTES(journal.header)},
     {"ledger", 224},
     {"marker", sizeof(maskvote_key_set) + 8},
+    {"model", 16},
     {"open_batch", 232},
     {"outcomes", FIELD_BYTES(votes)},
     {"owner", 28},
@@ -34,6 +35,7 @@ static const struct {
     {"version", VOTED_MODEL_BYTES},
     {"vote", MASKVOTE_MAX_UPLOAD_BYTES},
     {"wake_timing", FIELD_BYTES(timing.record)},
+    {"weights", 4 + MASKVOTE_CLIP_CAPACITY},
     {"windows", FIELD_BYTES(listener) + 16},
 };
 

@@ -24,12 +24,16 @@ typedef struct {
     uint8_t local_label;               /* from maskvote_record_clip */
     uint8_t batch_label;               /* from the cluster; it overrides `local_label` */
     uint8_t slot;
+    /* When it was recorded. They only guide the thinning; a clip that 0.4.0 has stored has any values here. */
+    uint8_t score_bin, is_uncertain;
 } maskvote_clip_entry;
 
 typedef struct {
     maskvote_storage *storage;
     uint32_t clip_count, last_serial;
     maskvote_clip_entry entries[MASKVOTE_CLIP_CAPACITY]; /* oldest first */
+    /* By slot: for how many clips of its batch a clip counts. An evicted clip's weight goes to a similar one. */
+    uint8_t weights[MASKVOTE_CLIP_CAPACITY];
 } maskvote_clip_store;
 
 typedef struct {

@@ -1,6 +1,7 @@
 #include "recorder.h"
 
 #define OPEN_BATCH_RECORD "open_batch"
+#define MODEL_RELEASES_RECORD "model"
 #define OPEN_BATCH_MINUTES 240u /* so that a night's clips share one batch */
 #define MAX_BATCH_CLIP_COUNT 200u
 #define RESCORED_NIGHT_COUNT 16u
@@ -18,6 +19,28 @@ typedef struct {
     maskvote_batch batch;
     batch_scores scores;
 } open_batch;
+
+/* Each release from `first_number` to `last_number` that has scored a batch has `model_hash`. */
+typedef struct {
+    uint32_t first_number, last_number;
+    uint8_t model_hash[8];
+} model_releases;
+
+/* Return the lowest release whose scores the held one would repeat. */
+static uint32_t update_model_releases(maskvote_sensor *sensor)
+{
+    model_releases stored, current = {0};
+    if (maskvote_load_record(&sensor->storage, MODEL_RELEASES_RECORD, &stored, sizeof stored) &&
+        stored.last_number == sensor->models.release_number)
+        return stored.first_number;
+    const bool is_same_model = maskvote_hash_release(&sensor->models, &sensor->workspace.scoring, current.model_hash,
+                                                     sizeof current.model_hash) &&
+                               !memcmp(current.model_hash, stored.model_hash, sizeof current.model_hash);
+    current.last_number = sensor->models.release_number;
+    current.first_number = MASKVOTE_MIN(is_same_model ? stored.first_number : UINT32_MAX, current.last_number);
+    maskvote_save_record(&sensor->storage, MODEL_RELEASES_RECORD, &current, sizeof current);
+    return current.first_number;
+}
 
 static void add_score(batch_scores *scores, const maskvote_models *models, const maskvote_result *result)
 {
@@ -48,14 +71,24 @@ static bool is_clip_in_batch(const maskvote_sensor *sensor, uint32_t index, uint
     return entry->journal_id == sensor->journal.header.journal_id && entry->batch_number == number;
 }
 
-/* Return false, and leave `batch` as it is, if none of its clips is stored. */
-static bool rescore_batch(maskvote_sensor *sensor, uint32_t number, maskvote_batch *batch, batch_scores *scores)
+/* A batch of a release from `first_same_release` on keeps its scores, which may be those of more clips than are stored.
+ * Return false, and leave any other batch as it is, if none of its clips is stored. */
+static bool rescore_batch(maskvote_sensor *sensor, uint32_t number, maskvote_batch *batch, batch_scores *scores,
+                          uint32_t first_same_release)
 {
+    maskvote_clip_store *clips = &sensor->clips;
+    if (first_same_release <= batch->release && batch->release < sensor->models.release_number) {
+        batch->release = sensor->models.release_number;
+        return true;
+    }
     memset(scores, 0, sizeof *scores);
-    for (uint32_t index = 0; index < sensor->clips.clip_count && scores->score_count < batch->clip_count; index++) {
+    for (uint32_t index = 0; index < clips->clip_count; index++) {
         maskvote_result result;
-        if (is_clip_in_batch(sensor, index, number) &&
-            maskvote_score_stored_clip(&sensor->models, &sensor->clips, index, &sensor->workspace.scoring, &result))
+        if (!is_clip_in_batch(sensor, index, number) ||
+            !maskvote_score_stored_clip(&sensor->models, clips, index, &sensor->workspace.scoring, &result))
+            continue;
+        for (uint32_t weight = clips->weights[clips->entries[index].slot];
+             weight && scores->score_count < batch->clip_count; weight--)
             add_score(scores, &sensor->models, &result);
     }
     if (scores->score_count)
@@ -72,7 +105,7 @@ static bool has_cluster_label(const maskvote_sensor *sensor, uint32_t number)
 }
 
 /* A new release scores the batches of the alarm rule's nights again, and those that `evaluate` uses. */
-static void rescore_journal(maskvote_sensor *sensor, batch_scores *scores)
+static void rescore_journal(maskvote_sensor *sensor, batch_scores *scores, uint32_t first_same_release)
 {
     maskvote_journal *journal = &sensor->journal;
     const uint32_t end = journal->batches.next_number, now_minutes = maskvote_get_stamp(journal).minutes;
@@ -82,7 +115,8 @@ static void rescore_journal(maskvote_sensor *sensor, batch_scores *scores)
         maskvote_batch *batch = maskvote_get_batch(journal, number);
         is_needed = is_needed || now_minutes - batch->added_minutes < RESCORED_NIGHT_COUNT * MASKVOTE_DAY_MINUTES ||
                     end - number <= RESCORED_NIGHT_COUNT || has_cluster_label(sensor, number);
-        if (is_needed && batch->release < sensor->models.release_number && rescore_batch(sensor, number, batch, scores))
+        if (is_needed && batch->release < sensor->models.release_number &&
+            rescore_batch(sensor, number, batch, scores, first_same_release))
             first_changed_number = MASKVOTE_MIN(first_changed_number, number);
     }
     if (first_changed_number < end) { /* In this order, a power cut cannot leave new scores unsent. */
@@ -108,12 +142,13 @@ static void save_open_batch(maskvote_sensor *sensor, const open_batch *open)
 static void load_open_batch(maskvote_sensor *sensor, open_batch *open)
 {
     const maskvote_journal *journal = &sensor->journal;
-    rescore_journal(sensor, &open->scores);
+    const uint32_t first_same_release = update_model_releases(sensor);
+    rescore_journal(sensor, &open->scores, first_same_release);
     maskvote_load_record(&sensor->storage, OPEN_BATCH_RECORD, open, sizeof *open);
     if (open->journal_id != journal->header.journal_id || open->number != journal->batches.next_number)
         start_batch(journal, open);
     else if (open->batch.release != sensor->models.release_number &&
-             rescore_batch(sensor, open->number, &open->batch, &open->scores))
+             rescore_batch(sensor, open->number, &open->batch, &open->scores, first_same_release))
         save_open_batch(sensor, open);
 }
 
@@ -170,6 +205,8 @@ maskvote_status maskvote_add_recording(maskvote_sensor *sensor, uint32_t sample_
         .batch_number = open.number,
         .offset_minutes = open.batch.duration_minutes,
         .local_label = label == MASKVOTE_LEAK || label == MASKVOTE_NO_LEAK ? (uint8_t)label : MASKVOTE_UNLABELLED,
+        .score_bin = maskvote_get_score_bin(&sensor->models, result->score),
+        .is_uncertain = result->causes != 0,
     };
     /* In this order, a power cut cannot leave a clip that would get the labels of a later batch. */
     maskvote_save_counter(journal);

@@ -56,6 +56,18 @@ bool maskvote_score_stored_clip(maskvote_models *models, maskvote_clip_store *st
     return true;
 }
 
+bool maskvote_hash_release(maskvote_models *models, maskvote_scoring_workspace *workspace, uint8_t *hash,
+                           size_t size_bytes)
+{
+    maskvote_model_record *record = &workspace->stage.network.record;
+    uint8_t *levels = workspace->stage.network.levels, prefix[sizeof(float) + sizeof record->novelty];
+    maskvote_load_model(models, MASKVOTE_MODEL_RELEASE, record, levels);
+    memcpy(prefix, &record->header.threshold, sizeof(float));
+    memcpy(prefix + sizeof(float), record->novelty, sizeof record->novelty);
+    return maskvote_compute_hash(MASKVOTE_SPAN(prefix, sizeof prefix), MASKVOTE_SPAN(levels, MASKVOTE_WEIGHT_COUNT), hash,
+                                 size_bytes);
+}
+
 uint8_t maskvote_get_score_bin(const maskvote_models *models, float score)
 {
     const float bin =

@@ -33,6 +33,10 @@ void maskvote_store_scored_clip(maskvote_clip_store *store, maskvote_clip_entry 
 bool maskvote_score_stored_clip(maskvote_models *models, maskvote_clip_store *store, uint32_t index,
                                 maskvote_scoring_workspace *workspace, maskvote_result *result);
 
+/* Write a hash of the levels, the threshold and the novelty of the held release. Return false if that has failed. */
+bool maskvote_hash_release(maskvote_models *models, maskvote_scoring_workspace *workspace, uint8_t *hash,
+                           size_t size_bytes);
+
 /* Return a report's bin, from 1 to 255, of a score of the held release. */
 uint8_t maskvote_get_score_bin(const maskvote_models *models, float score);
 
