@@ -1,48 +1,95 @@
-"""A cloud node completes its first pull from a peer whose rows keep changing."""
+"""The exchange of digests and rows between two cloud nodes."""
 
 from types import SimpleNamespace
 
-from maskvote.cloud.reports.anti_entropy import AntiEntropy
+import pytest
+
+from maskvote.cloud.reports.anti_entropy import MAX_ANNOUNCED_BUCKET_COUNT, AntiEntropy
 from maskvote.cloud.reports.replicated_table import BUCKET_KEY_COUNT, ReplicatedTable
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import SqliteStore
 from tests.runtime.fakes import ManualClock, RecordingTransport
 
-BUCKET_COUNT = 8
+BUCKET_COUNT, MAX_BUCKET_COUNT = 8, 3 * MAX_ANNOUNCED_BUCKET_COUNT
 KEYS = range(0, BUCKET_COUNT * BUCKET_KEY_COUNT, BUCKET_KEY_COUNT)
+ALL_KEYS = range(0, MAX_BUCKET_COUNT * BUCKET_KEY_COUNT, BUCKET_KEY_COUNT)
 
 
 def create_node(directory):
     clock, transport = ManualClock(), RecordingTransport()
     host = Host(SqliteStore(directory), transport, clock, clock, lambda *_: None)
     table = ReplicatedTable(host, "rows", max)
-    table.load_digests(KEYS.stop)
+    table.load_digests(1)
     exchanges = AntiEntropy(host, {table.name: table})
-    exchanges.sensor_count = KEYS.stop
+    exchanges.sensor_count = ALL_KEYS.stop
+    exchanges.handle_connect("peer")
     return SimpleNamespace(host=host, transport=transport, table=table, exchanges=exchanges)
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    pair = create_node(tmp_path / "started"), create_node(tmp_path / "peer")
+    yield pair
+    for node in pair:
+        node.host.store.close()
 
 
 def deliver_messages(sender, receiver):
     sender.host.flush()
-    for message in sender.transport.take_messages():
+    for message in (messages := sender.transport.take_messages()):
         receiver.exchanges.handle_message("peer", message)
+    return messages
 
 
-def test_first_pull_completes_although_every_bucket_changes_in_each_round_trip(tmp_path):
-    started, peer = create_node(tmp_path / "started"), create_node(tmp_path / "peer")
-    for key in KEYS:
-        peer.table.merge_row(key, bytes(1))
-    for node in (started, peer):
-        node.exchanges.handle_connect("peer")
-    completions = []
+def write_rows(node, keys, value):
+    for key in keys:
+        node.table.merge_row(key, bytes([value]))
+    node.exchanges.update_exchanges()
+
+
+def exchange_until_idle(first, second):
+    while deliver_messages(first, second) + deliver_messages(second, first):
+        pass
+
+
+def test_first_pull_completes_although_every_bucket_changes_in_each_round_trip(nodes):
+    (started, peer), completions = nodes, []
     for value in range(1, BUCKET_COUNT + 1):
-        for key in KEYS:
-            peer.table.merge_row(key, bytes([value]))
-        peer.exchanges.update_exchanges(is_urgent=True)
+        write_rows(peer, KEYS, value)
         deliver_messages(peer, started)
-        completions.append(started.exchanges.is_complete)
+        if value == 1:
+            started.exchanges.start_pass("peer")
+        completions.append(started.exchanges.is_pass_complete("peer"))
         assert completions[-1] == all(map(started.table.get_row, KEYS))
         deliver_messages(started, peer)
     assert (completions[0], completions[-1]) == (False, True)
-    for node in (started, peer):
-        node.host.store.close()
+
+
+def test_a_slow_link_holds_one_bounded_announcement(nodes):
+    started, peer = nodes
+    for value in range(1, 10):
+        write_rows(peer, ALL_KEYS, value)
+    (announcement,) = deliver_messages(peer, started)
+    assert len(announcement.digests) == 8 * MAX_ANNOUNCED_BUCKET_COUNT
+    exchange_until_idle(started, peer)
+    assert {started.table.get_row(key) for key in ALL_KEYS} == {bytes([9])}
+
+
+def test_a_change_announces_only_its_bucket(nodes):
+    started, peer = nodes
+    write_rows(peer, ALL_KEYS, 1)
+    exchange_until_idle(peer, started)
+    write_rows(peer, ALL_KEYS[-1:], 2)
+    (announcement,) = deliver_messages(peer, started)
+    assert len(announcement.digests) == 8
+
+
+def test_a_deletion_during_a_pass_extends_it(nodes):
+    started, peer = nodes
+    write_rows(peer, KEYS, 1)
+    exchange_until_idle(peer, started)
+    started.exchanges.start_pass("peer")
+    started.table.delete_row(KEYS[0])
+    assert not started.exchanges.is_pass_complete("peer")
+    exchange_until_idle(started, peer)
+    assert started.exchanges.is_pass_complete("peer") and started.table.get_row(KEYS[0])

@@ -101,7 +101,6 @@ def test_a_restore_has_the_backups_reports_and_the_later_ones_of_the_gateways():
     for cloud in cluster.clouds:
         cloud.restore_disk({})
     restart_machines(*cluster.clouds)
-    cluster.wait_for_numbers([1])
     list(merge_pages(cluster.clouds[0].node.reports, pages))
     cluster.run_recovery(backup)
     cluster.wait_for_numbers([0, 1])

@@ -1,5 +1,6 @@
 """Reports, contacts, time and label pages on the backhaul (docs/reference/reports.md)."""
 
+from enum import IntEnum
 from typing import Annotated
 
 import msgspec
@@ -141,10 +142,17 @@ class LabelPagesReceipt(_Message, frozen=True, tag=108):
 
 
 class BucketDigests(_Message, frozen=True, tag=109):
-    """uint64 for each bucket of a replicated table."""
+    """The changed `buckets` of a replicated table as uint32, and the digest of each as uint64."""
 
     table: str
+    buckets: bytes
     digests: bytes
+
+
+class DigestReceipt(_Message, frozen=True, tag=140):
+    """Permits the next BucketDigests of `table`."""
+
+    table: str
 
 
 class BucketRequest(_Message, frozen=True, tag=110):
@@ -162,6 +170,37 @@ class BucketRows(_Message, frozen=True, tag=111):
     rows: dict[int, bytes]
 
 
+class CopyState(IntEnum):
+    """Of one cloud node's copy of the replicated tables (cloud/reports/catch_up.py)."""
+
+    INCOMPLETE = 0
+    COMPLETE = 1  # It has been current, and may be outdated.
+    CURRENT = 2
+
+
+class CopyStatus(_Message, frozen=True, tag=141):
+    """`state` applies to the log whose `incarnation_counter` is `incarnation`."""
+
+    state: CopyState
+    incarnation: int
+
+
+class PassRequest(_Message, frozen=True, tag=142):
+    """Asks for all changed digests, and then a PassMarker."""
+
+    pass_number: int
+    needs_cursors: bool
+
+
+class PassMarker(_Message, frozen=True, tag=143):
+    """The sender's state at the request. The announced rows have all reports before `cursors`."""
+
+    pass_number: int
+    status: CopyStatus
+    commit_index: int
+    cursors: dict[int, QueueCursor]  # by gateway
+
+
 class ClockProofRequest(_Message, frozen=True, tag=112):
     sensor: _Uint32
     key_generation: _Uint16
@@ -176,8 +215,9 @@ class ClockProof(_Message, frozen=True, tag=113):
     data: Annotated[bytes, msgspec.Meta(max_length=MAX_PROOF_SIZE_BYTES)]
 
 
-ReplicationMessage = BucketDigests | BucketRequest | BucketRows
-CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage
+ReplicationMessage = BucketDigests | DigestReceipt | BucketRequest | BucketRows
+CatchUpMessage = CopyStatus | PassRequest | PassMarker
+CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage | CatchUpMessage
 GatewayReportRequest = ClockRequest | TimeToken | UploadRequest | UploadReceipt | LabelPages | ClockProof
 GatewayReportReply = ClockReply | ReportUpload | LabelPagesReceipt | ClockProofRequest
 

@@ -106,7 +106,7 @@ class FieldReader:
         self._gauges = gauges | {"new_leaks": alarms.count_new_leaks()}
 
     async def authorize_alarm_read(self, request: web.Request) -> bool:
-        """Return whether the request has passed a read barrier.
+        """Return whether the request has passed a read barrier, and this node's reports are current.
 
         Reports need no consensus, so a node without a quorum answers too, if it has caught up since its boot.
         """
@@ -114,4 +114,4 @@ class FieldReader:
         if not self._node.log.is_caught_up:
             raise NotLeaderError("this cloud node has not caught up with the log since its start")
         await authorize_request(self._node, request, "read-only", is_current)
-        return is_current
+        return is_current and self._node.reports.is_current

@@ -55,7 +55,9 @@ async def get_backup(node: CloudNode, _: web.Request) -> web.Response:
 async def bootstrap_log(node: CloudNode, request: web.Request, _: Operator) -> BootstrapResult:
     parse_integer(request, "take_over", 0, 0, 1)  # Clients add it to any POST. It has no effect here.
     body = await decode_body(request, BootstrapRequest, MAX_REQUEST_SIZE_BYTES)
-    return BootstrapResult(node.log.bootstrap(body.incarnation))
+    if is_new := node.log.bootstrap(body.incarnation):
+        node.reports.catch_up.mark_complete()
+    return BootstrapResult(is_new)
 
 
 async def override_quorum(node: CloudNode, request: web.Request, operator: Operator) -> RecoveryResult:

@@ -11,8 +11,9 @@ from maskvote.cloud.node import CloudNode, RoundStatus
 from maskvote.cloud.state.operators import CloudRecord, CloudRegistry
 from maskvote.cloud.state.report_keys import list_missing_report_keys
 from maskvote.protocol.entries import decode_record
-from maskvote.protocol.keys import get_cloud_name, get_gateway_name
+from maskvote.protocol.keys import get_cloud_name, get_gateway_name, parse_node_name
 from maskvote.protocol.registry import NodeRecord, Topology, get_quorum_size
+from maskvote.protocol.report_backhaul import CopyState
 from maskvote.release.gate import count_missing_clips
 
 # A round counts as stalled half a period after its deadline, within these bounds.
@@ -31,6 +32,7 @@ def build_status(node: CloudNode) -> Status:
     round_status, log = node.get_status(), node.log
     clouds, gateways = _list_clouds(node, round_status), _list_gateways(node, round_status)
     absence = _describe_absence(node.state.topology, [*clouds, *gateways]) + _describe_damage(node)
+    absence += _describe_missing_reports(node)
     keyless = _format_names(
         "gateways that lack sensor keys (run `sensors bundle`, or else `nodes replace`)",
         list(map(get_gateway_name, node.list_keyless_gateways())),
@@ -127,6 +129,12 @@ def _describe_damage(node: CloudNode) -> str:
     )
 
 
+def _describe_missing_reports(node: CloudNode) -> str:
+    if node.log.is_leader and not node.reports.is_current:
+        return "; the leader is catching up with the other cloud nodes' reports"
+    return ""
+
+
 def _find_stall_reason(
     node: CloudNode, status: RoundStatus, gateways: list[NodeRow], absence: str
 ) -> str | None:
@@ -203,7 +211,11 @@ def _list_lagging_clouds(node: CloudNode) -> list[int]:
 def _list_clouds(node: CloudNode, status: RoundStatus) -> list[NodeRow]:
     states: dict[int, NodeState] = dict.fromkeys(status.connected_clouds, "up")
     states |= dict.fromkeys(_list_lagging_clouds(node), "catching_up")
-    states[node.index] = "up" if _is_caught_up(node) else "catching_up"
+    if node.log.is_caught_up:
+        for peer, state in node.reports.catch_up.get_peer_states().items():
+            if state is not CopyState.CURRENT:
+                states[parse_node_name(peer)[1]] = "catching_up"
+    states[node.index] = "up" if _is_caught_up(node) and node.reports.is_current else "catching_up"
     if status.phase != "no_leader" and node.log.leader_index in states:
         states[node.log.leader_index] = "leader"
     records = enumerate(node.state.topology.clouds)

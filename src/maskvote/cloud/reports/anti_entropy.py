@@ -1,30 +1,72 @@
-"""Each cloud node announces its tables' digests, and pulls the buckets in which a peer differs."""
+"""Each cloud node announces its tables' changed digests, and pulls the buckets in which a peer differs."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from maskvote.cloud.reports.replicated_table import BUCKET_KEY_COUNT, DIGEST_TYPE, Digests, ReplicatedTable
-from maskvote.protocol.report_backhaul import BucketDigests, BucketRequest, BucketRows, ReplicationMessage
+from maskvote.protocol.report_backhaul import (
+    BucketDigests,
+    BucketRequest,
+    BucketRows,
+    DigestReceipt,
+    ReplicationMessage,
+)
 from maskvote.runtime.host import Host
 
-MAX_OPEN_REQUEST_COUNT = 2  # per peer and table
-DIGEST_BYTES_PER_SECOND = 32_000  # per peer and table: every 8 s at 1,000,000 sensors
+# The log shares the link. Per peer and table, one announcement of at most 6 kB is unacknowledged, and the
+# window of open requests grows only while their replies queue for less than MAX_QUEUE_DELAY_S.
+MAX_ANNOUNCED_BUCKET_COUNT = 512
+MIN_WINDOW_SIZE, MAX_WINDOW_SIZE, MAX_QUEUE_DELAY_S = 2, 32, 0.1
+BUCKET_INDEX_TYPE = np.dtype("<u4")
+
+
+class _Epoch(NamedTuple):
+    """Rows that were pulled in one epoch may be missing in the next."""
+
+    deletion_count: int
+    key_count: int
+
+
+class _OpenRequest(NamedTuple):
+    epoch: _Epoch | None
+    sent_s: float
+
+
+def _create_digests() -> Digests:
+    return np.zeros(0, DIGEST_TYPE)
 
 
 @dataclass
 class _Exchange:
-    """One table in one session. `merged` has the peer's digest of each bucket when it was last pulled."""
+    """One table in one session. The arrays are by bucket, and a missing element is 0.
 
-    announced: bytes | None = None
-    next_announcement_s: float = 0.0
-    peer_digests: Digests | None = None
-    merged: Digests = field(default_factory=lambda: np.zeros(0, DIGEST_TYPE))
-    queued: list[int] = field(default_factory=list)
-    requested: dict[int, tuple[int, int]] = field(default_factory=dict)  # the `epoch`, by bucket
-    epoch: tuple[int, int] = (0, 0)  # the table's deletion count and key count, for which `merged` holds
-    required: set[int] | None = None  # the buckets that `is_complete` still awaits
+    Once all messages have arrived, `announced` equals the peer's `peer_digests`.
+    """
+
+    announced: Digests = field(default_factory=_create_digests)
+    unannounced: NDArray[np.intp] = field(default_factory=lambda: np.zeros(0, np.intp))  # bucket indexes
+    awaits_receipt: bool = False
+    peer_digests: Digests = field(default_factory=_create_digests)
+    merged: Digests = field(default_factory=_create_digests)  # the peer's digest at the last pull in `epoch`
+    epoch: _Epoch | None = None
+    queued: list[int] = field(default_factory=list)  # the next bucket is last
+    requested: dict[int, _OpenRequest] = field(default_factory=dict)  # by bucket
+    required: set[int] = field(default_factory=set)  # the buckets that the current pass still awaits
+    window_size: int = MIN_WINDOW_SIZE
+    min_latency_s: float = math.inf
+
+
+def _resize_digests(digests: Digests, length: int) -> Digests:
+    return digests[:length] if length <= len(digests) else np.pad(digests, (0, length - len(digests)))
+
+
+def _extend_digests(digests: Digests, last_bucket: int) -> Digests:
+    return _resize_digests(digests, max(len(digests), last_bucket + 1))
 
 
 class AntiEntropy:
@@ -32,97 +74,141 @@ class AntiEntropy:
 
     def __init__(self, host: Host, tables: Mapping[str, ReplicatedTable]) -> None:
         self._host, self._tables, self.sensor_count = host, tables, 0
-        self._exchanges: dict[tuple[str, str], _Exchange] = {}  # by peer and table
+        self._exchanges: dict[str, dict[str, _Exchange]] = {}  # by peer and table
 
-    @property
-    def is_complete(self) -> bool:
-        """Whether this node has merged all that its connected peers had announced when this was first read.
+    def handle_connect(self, peer: str) -> None:
+        self._exchanges[peer] = {name: _Exchange() for name in self._tables}
+        self.announce_changes(peer)
+
+    def handle_disconnect(self, peer: str) -> None:
+        self._exchanges.pop(peer, None)
+
+    def update_exchanges(self) -> None:
+        """Announce changed digests, and pull again after a deletion or a change of `sensor_count`."""
+        for peer in self._exchanges:
+            if self.is_announced(peer):
+                self.announce_changes(peer)
+            self._check_epochs(peer)
+
+    def announce_changes(self, peer: str) -> None:
+        """Once `is_announced`, the peer's session has the digests of all rows that this node has now."""
+        for name, exchange in self._exchanges[peer].items():
+            if (table := self._tables[name]).is_loaded:
+                digests = _extend_digests(table.compute_bucket_digests(), len(exchange.announced) - 1)
+                exchange.announced = _resize_digests(exchange.announced, len(digests))
+                exchange.unannounced = np.flatnonzero(digests != exchange.announced)
+                self._send_digests(peer, table, exchange)
+
+    def is_announced(self, peer: str) -> bool:
+        return not any(len(exchange.unannounced) for exchange in self._exchanges[peer].values())
+
+    def start_pass(self, peer: str) -> None:
+        """Once `is_pass_complete`, this node has all rows that the peer has announced so far.
 
         Later changes do not count, since under a steady load some bucket always differs.
         """
-        for (_, name), exchange in self._exchanges.items():
-            pending = {*exchange.queued, *exchange.requested}
-            if exchange.peer_digests is None or exchange.epoch != self._get_epoch(self._tables[name]):
-                exchange.required = None
-            else:
-                exchange.required = pending if exchange.required is None else exchange.required & pending
-        return all(exchange.required == set() for exchange in self._exchanges.values())
+        for name, exchange in self._exchanges[peer].items():
+            self._queue_buckets(peer, self._tables[name], exchange)
+            exchange.required = {*exchange.queued, *exchange.requested}
 
-    def handle_connect(self, peer: str) -> None:
-        self._exchanges |= {(peer, name): _Exchange() for name in self._tables}
-        self.update_exchanges()
+    def is_pass_complete(self, peer: str) -> bool:
+        self._check_epochs(peer)
+        return not any(exchange.required for exchange in self._exchanges[peer].values())
 
-    def handle_disconnect(self, peer: str) -> None:
-        self._exchanges = {key: exchange for key, exchange in self._exchanges.items() if key[0] != peer}
-
-    def update_exchanges(self, is_urgent: bool = False) -> None:
-        """Announce changed digests, and pull again after a deletion or a change of `sensor_count`."""
-        now_s = self._host.clock.get_time_s()
-        for (peer, name), exchange in self._exchanges.items():
-            if not (table := self._tables[name]).is_loaded:
-                continue
-            if is_urgent or exchange.announced is None or now_s >= exchange.next_announcement_s:
-                digests = table.compute_bucket_digests().tobytes()
-                exchange.next_announcement_s = now_s + len(digests) / DIGEST_BYTES_PER_SECOND
-                if digests != exchange.announced:
-                    exchange.announced = digests
-                    self._host.send(peer, BucketDigests(name, digests))
-            if exchange.epoch != self._get_epoch(table):
-                self._queue_buckets(peer, table, exchange)
+    def count_required_buckets(self, peer: str) -> int:
+        return sum(len(exchange.required) for exchange in self._exchanges[peer].values())
 
     def handle_message(self, peer: str, message: ReplicationMessage) -> None:
-        table, exchange = self._tables[message.table], self._exchanges[peer, message.table]
+        table, exchange = self._tables[message.table], self._exchanges[peer][message.table]
         match message:
             case BucketDigests():
-                exchange.peer_digests = np.frombuffer(message.digests, DIGEST_TYPE).copy()
+                buckets = np.frombuffer(message.buckets, BUCKET_INDEX_TYPE)
+                exchange.peer_digests = _extend_digests(exchange.peer_digests, int(buckets.max()))
+                exchange.peer_digests[buckets] = np.frombuffer(message.digests, DIGEST_TYPE)
+                self._host.send(peer, DigestReceipt(table.name))
                 self._queue_buckets(peer, table, exchange)
+            case DigestReceipt():
+                exchange.awaits_receipt = False
+                self._send_digests(peer, table, exchange)
             case BucketRequest():
-                self._send_rows(peer, table, message)
+                self._send_rows(peer, table, exchange, message)
             case BucketRows():
-                key_count = table.get_key_count(self.sensor_count)
-                for key, value in message.rows.items():
-                    if key < key_count:
-                        table.merge_row(key, value)
-                self._host.counters["pulled_report_rows"] += len(message.rows)
-                if exchange.requested.pop(message.bucket) != exchange.epoch:
-                    self._queue_buckets(peer, table, exchange)
-                elif exchange.peer_digests is not None and message.bucket < len(exchange.merged):
-                    exchange.merged[message.bucket] = exchange.peer_digests[message.bucket] = message.digest
-                    if exchange.required is not None:
-                        exchange.required.discard(message.bucket)
-                self._request_buckets(peer, table, exchange)
+                self._merge_rows(peer, table, exchange, message)
 
-    def _get_epoch(self, table: ReplicatedTable) -> tuple[int, int]:
-        return table.deletion_count, table.get_key_count(self.sensor_count)
-
-    def _queue_buckets(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
-        if (digests := exchange.peer_digests) is None or not table.is_loaded:
+    def _send_digests(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
+        if exchange.awaits_receipt or not len(exchange.unannounced):
             return
-        if exchange.epoch != (epoch := self._get_epoch(table)):
-            exchange.epoch, exchange.merged, exchange.required = epoch, exchange.merged[:0], None
-        own, exchange.merged = (
-            np.pad(values[: len(digests)], (0, max(0, len(digests) - len(values))))
-            for values in (table.compute_bucket_digests(), exchange.merged)
-        )
-        buckets = np.flatnonzero((digests != 0) & (digests != own) & (digests != exchange.merged))
-        # The pass continues where it was, so that buckets which change often cannot starve the others.
-        position = np.searchsorted(buckets, exchange.queued[-1]) if exchange.queued else 0
-        exchange.queued = np.roll(buckets, -position)[::-1].tolist()
-        self._request_buckets(peer, table, exchange)
+        buckets, exchange.unannounced = np.split(exchange.unannounced, [MAX_ANNOUNCED_BUCKET_COUNT])
+        digests = _resize_digests(table.compute_bucket_digests(), len(exchange.announced))[buckets]
+        exchange.announced[buckets], exchange.awaits_receipt = digests, True
+        indexes = buckets.astype(BUCKET_INDEX_TYPE).tobytes()
+        self._host.send(peer, BucketDigests(table.name, indexes, digests.tobytes()))
 
-    def _request_buckets(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
-        while exchange.queued and len(exchange.requested) < MAX_OPEN_REQUEST_COUNT:
-            if (bucket := exchange.queued.pop()) not in exchange.requested:
-                exchange.requested[bucket] = exchange.epoch
-                digests = table.get_row_digests(bucket).tobytes()
-                self._host.send(peer, BucketRequest(table.name, bucket, digests))
-
-    def _send_rows(self, peer: str, table: ReplicatedTable, request: BucketRequest) -> None:
+    def _send_rows(
+        self, peer: str, table: ReplicatedTable, exchange: _Exchange, request: BucketRequest
+    ) -> None:
         digests = table.get_row_digests(request.bucket)
         offsets = np.flatnonzero(
             (digests != 0) & (digests != np.frombuffer(request.row_digests, DIGEST_TYPE))
         )
         keys = (offsets + request.bucket * BUCKET_KEY_COUNT).tolist()
         rows = {key: value for key in keys if (value := table.get_row(key))}
-        digest = int(table.get_row_digests(request.bucket).sum(dtype=DIGEST_TYPE))
+        digest = exchange.announced[request.bucket] = table.compute_bucket_digest(request.bucket)
         self._host.send(peer, BucketRows(table.name, request.bucket, digest, rows))
+
+    def _merge_rows(self, peer: str, table: ReplicatedTable, exchange: _Exchange, reply: BucketRows) -> None:
+        request, key_count = exchange.requested.pop(reply.bucket), table.get_key_count(self.sensor_count)
+        for key, value in reply.rows.items():
+            if key < key_count:
+                table.merge_row(key, value)
+        self._host.counters["pulled_report_rows"] += len(reply.rows)
+        latency_s = self._host.clock.get_time_s() - request.sent_s
+        exchange.min_latency_s = min(exchange.min_latency_s, latency_s)
+        step = 1 if latency_s < exchange.min_latency_s + MAX_QUEUE_DELAY_S else -1
+        exchange.window_size = min(max(exchange.window_size + step, MIN_WINDOW_SIZE), MAX_WINDOW_SIZE)
+        exchange.peer_digests[reply.bucket] = reply.digest
+        if request.epoch == exchange.epoch:
+            exchange.merged[reply.bucket] = reply.digest
+            exchange.required.discard(reply.bucket)
+            self._request_buckets(peer, table, exchange)
+        else:
+            self._queue_buckets(peer, table, exchange)
+
+    def _get_epoch(self, table: ReplicatedTable) -> _Epoch:
+        return _Epoch(table.deletion_count, table.get_key_count(self.sensor_count))
+
+    def _check_epochs(self, peer: str) -> None:
+        for name, exchange in self._exchanges[peer].items():
+            if exchange.epoch != self._get_epoch(table := self._tables[name]):
+                self._queue_buckets(peer, table, exchange)
+
+    def _queue_buckets(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
+        if not table.is_loaded:  # `epoch` stays unequal, so that `_check_epochs` repeats the call.
+            return
+        if is_new_epoch := exchange.epoch != (epoch := self._get_epoch(table)):
+            exchange.epoch, exchange.merged = epoch, _create_digests()
+        digests = exchange.peer_digests
+        own = _resize_digests(table.compute_bucket_digests(), len(digests))
+        exchange.merged = _resize_digests(exchange.merged, len(digests))
+        buckets = np.flatnonzero((digests != 0) & (digests != own) & (digests != exchange.merged))
+        # The pass continues where it was, so that buckets which change often cannot starve the others.
+        position = np.searchsorted(buckets, exchange.queued[-1]) if exchange.queued else 0
+        exchange.queued = np.roll(buckets, -position)[::-1].tolist()
+        if is_new_epoch or exchange.required:
+            pending = {*exchange.queued, *exchange.requested}
+            exchange.required = pending if is_new_epoch else exchange.required & pending
+        self._request_buckets(peer, table, exchange)
+
+    def _request_buckets(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
+        others = [tables[table.name] for name, tables in self._exchanges.items() if name != peer]
+        while exchange.queued and len(exchange.requested) < exchange.window_size:
+            if (bucket := exchange.queued.pop()) in exchange.requested:
+                continue
+            if table.compute_bucket_digest(bucket) == exchange.peer_digests[bucket]:
+                exchange.required.discard(bucket)
+            elif len(exchange.queued) > MAX_WINDOW_SIZE and any(bucket in item.requested for item in others):
+                exchange.queued.insert(0, bucket)  # The other peer's reply probably has the same rows.
+            else:
+                exchange.requested[bucket] = _OpenRequest(exchange.epoch, self._host.clock.get_time_s())
+                digests = table.get_row_digests(bucket).tobytes()
+                self._host.send(peer, BucketRequest(table.name, bucket, digests))

@@ -40,4 +40,3 @@ def merge_pages(reports: ReportService, pages: list[bytes]) -> Iterator[None]:
         for key, value in page.rows.items():
             table.merge_row(key, value)
             yield
-    reports.announce_digests()

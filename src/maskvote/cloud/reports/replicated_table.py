@@ -62,6 +62,10 @@ class ReplicatedTable:
             self.delete_row(key)
             return b""
 
+    def export_row(self, key: int) -> bytes:
+        """Return the row for a backup."""
+        return self.get_row(key)
+
     def merge_row(self, key: int, value: bytes) -> None:
         held = self.get_row(key)
         self.replace_row(key, held, self._merge(held, value) if held and held != value else value)
@@ -81,6 +85,9 @@ class ReplicatedTable:
     def get_row_digests(self, bucket: int) -> Digests:
         digests = self._digests[bucket * BUCKET_KEY_COUNT :][:BUCKET_KEY_COUNT]
         return digests if len(digests) else np.zeros(BUCKET_KEY_COUNT, DIGEST_TYPE)
+
+    def compute_bucket_digest(self, bucket: int) -> int:
+        return int(self.get_row_digests(bucket).sum(dtype=DIGEST_TYPE))
 
     def compute_bucket_digests(self) -> Digests:
         """Trailing empty buckets are omitted."""

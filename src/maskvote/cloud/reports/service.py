@@ -5,6 +5,7 @@ from numpy.typing import NDArray
 
 from maskvote.cloud.reports.admission import ReportAdmission
 from maskvote.cloud.reports.anti_entropy import AntiEntropy
+from maskvote.cloud.reports.catch_up import COPY_TABLE, CatchUp
 from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.reports.contacts import CONTACT_TABLE, DEVICE_TABLE, ContactTable
 from maskvote.cloud.reports.keyring import Keyring
@@ -26,6 +27,9 @@ from maskvote.runtime.host import Callback, Host
 
 TICK_INTERVAL_S = 1.0
 UNREPORTED_TIMEOUT_S = 86400
+# The gateways' queues wait this long for an incomplete copy, since inserting a row is far cheaper than
+# merging it, and the copy's cursors skip most of each queue.
+MAX_UPLOAD_DELAY_S = 3600
 
 ReportMessage = messages.CloudReportMessage | messages.GatewayReportReply
 
@@ -44,6 +48,7 @@ class ReportService:
         self.tables = {table.name: table for table in tables}
         self._uploads = UploadReader(host, state, self.clock, admission, self.contacts, self.devices)
         self._anti_entropy = AntiEntropy(host, self.tables)
+        self.catch_up = CatchUp(host, state, credentials.index, self._anti_entropy, self._uploads)
         self.records.add_listener(self._request_deleted_record)
         self._gateways: dict[str, None] = {}  # an ordered set
         self._sent_token = b""
@@ -51,7 +56,8 @@ class ReportService:
         self._load_callbacks: list[Callback] = []
         self._deletion_count = 0
         self._checked_incarnation: int | None = None
-        self._is_synchronized = False
+        self._is_reading_uploads = self.catch_up.is_complete
+        self._upload_deadline_s = self._boot_s + MAX_UPLOAD_DELAY_S
 
     @property
     def is_loaded(self) -> bool:
@@ -59,11 +65,13 @@ class ReportService:
 
     @property
     def is_synchronized(self) -> bool:
-        """Whether this node, once caught up, has merged the tables of the peers that were connected then."""
-        if not self._is_synchronized and self._state.log.is_caught_up and self.is_loaded:
-            self._anti_entropy.sensor_count = self._state.next_fleet.sensor_count
-            self._is_synchronized = self._anti_entropy.is_complete
-        return self._is_synchronized
+        """Whether this node may derive and list alarms. A node that has lost its peers may."""
+        return self.catch_up.is_synchronized
+
+    @property
+    def is_current(self) -> bool:
+        """Whether this node may also back up, act on alarms, and call an answer current."""
+        return self.catch_up.is_current
 
     def add_table(self, name: str, merge: MergeFunction, sensors_per_key: int = 1) -> ReplicatedTable:
         """Before `start`, add a table by sensor index that is replicated, repaired and backed up."""
@@ -96,10 +104,6 @@ class ReportService:
         ]
         return np.array(first_gateways, np.intp)
 
-    def announce_digests(self) -> None:
-        """Tell the peers of new rows at once, so that none of them becomes synchronized without those."""
-        self._anti_entropy.update_exchanges(is_urgent=True)
-
     def start(self) -> None:
         self._load_tables()
         self._run_tick()
@@ -110,16 +114,19 @@ class ReportService:
         if role == "cloud":
             self._host.send(peer, messages.TokenKey(self._tokens.own_key))
             self._anti_entropy.handle_connect(peer)
+            self.catch_up.handle_connect(peer)
         else:
             self._gateways[peer] = None
             self._send_token(peer)
-            self._uploads.request_reports(index)
+            if self._is_reading_uploads:
+                self._uploads.request_reports(index)
             self.pages.handle_connect(index)
 
     def handle_disconnect(self, peer: str) -> None:
         role, index = parse_node_name(peer)
         self.clock.handle_disconnect(peer)
         if role == "cloud":
+            self.catch_up.handle_disconnect(peer)
             self._anti_entropy.handle_disconnect(peer)
         else:
             self._gateways.pop(peer, None)
@@ -143,12 +150,16 @@ class ReportService:
                 self._host.send(peer, self._build_clock_proof(message))
             case messages.TokenKey():
                 self._tokens.set_key(index, message.key)
+            case messages.CopyStatus() | messages.PassRequest() | messages.PassMarker():
+                self.catch_up.handle_message(peer, message)
+                self._update_copy_state()
             case _:
                 self._anti_entropy.handle_message(peer, message)
+                self._update_copy_state()
 
     def handle_log_change(self) -> None:
-        self._anti_entropy.sensor_count = self._state.next_fleet.sensor_count
         self._delete_unlisted_sensors()
+        self._update_copy_state()
         self.pages.handle_log_change()
 
     def repair_row(self, table: str, key: int) -> None:
@@ -157,6 +168,8 @@ class ReportService:
             self.tables[table].delete_row(key)
         elif table in (CURSOR_TABLE, SKIPPED_TABLE):
             self._uploads.reset_cursor(key)
+        elif table == COPY_TABLE:
+            self.catch_up.write_row()
         elif table == TOKEN_KEY_TABLE:
             self._tokens.write_row(key)
 
@@ -174,6 +187,7 @@ class ReportService:
         if not self.is_loaded:
             self._host.clock.call_later(0, self._load_tables)
             return
+        self.catch_up.is_loaded = True
         self.handle_log_change()
         while self._load_callbacks:
             self._load_callbacks.pop(0)()
@@ -185,7 +199,20 @@ class ReportService:
         self._send_token()
         self._anti_entropy.update_exchanges()
         self._uploads.retry_unknown_keys()
-        self._is_synchronized = self.is_synchronized
+        self.catch_up.handle_tick()
+        self._update_copy_state()
+
+    def _update_copy_state(self) -> None:
+        self.catch_up.update_state()
+        if self._is_reading_uploads:
+            return
+        now_s = self._host.duration_clock.get_time_s()
+        if not self._state.log.is_caught_up:
+            self._upload_deadline_s = now_s + MAX_UPLOAD_DELAY_S
+        if self.catch_up.is_complete or now_s >= self._upload_deadline_s:
+            self._is_reading_uploads = True
+            for gateway in self._gateways:
+                self._uploads.request_reports(parse_node_name(gateway)[1])
 
     def _send_token(self, new_gateway: str | None = None) -> None:
         """Send a new token to all gateways, or the current one to `new_gateway`."""

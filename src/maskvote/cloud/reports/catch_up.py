@@ -1,0 +1,258 @@
+"""Decides, from stored evidence, whether this node's copy of the replicated tables is complete and current.
+
+The evidence is a pass: the node asks a peer for a marker, the peer announces its digests and then sends the
+marker, and the node pulls every bucket that differs. The absence of peers is never evidence
+(journal/catching-up.md).
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Protocol
+
+import msgspec
+
+from maskvote.cloud.reports.anti_entropy import AntiEntropy
+from maskvote.cloud.reports.pending_reports import get_pending_reports
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
+from maskvote.protocol.report_backhaul import (
+    CatchUpMessage,
+    CopyState,
+    CopyStatus,
+    PassMarker,
+    PassRequest,
+    QueueCursor,
+)
+from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.store import scan_intact_rows
+
+COPY_TABLE = "report_copy"
+# After this long without a tick, or without a live peer, the peers may have gone on without this node.
+MAX_ABSENCE_S = 5.0
+# An outdated node derives no alarms until it has heard no current peer for this long.
+CURRENT_PEER_TIMEOUT_S = 5.0
+# A peer that disconnects during a pass may have the only current copy, and is awaited for this long.
+RECONNECT_TIMEOUT_S = 15.0
+# A current node takes over from an outdated leader after this long, times one more than its own index.
+TAKEOVER_DELAY_S, TAKEOVER_INTERVAL_S = 1.0, 10.0
+
+
+class CursorStore(Protocol):
+    def export_cursors(self) -> dict[int, QueueCursor]: ...
+
+    def adopt_cursors(self, cursors: Mapping[int, QueueCursor]) -> None: ...
+
+
+class _StoredCopy(msgspec.Struct, frozen=True):
+    """The `incarnation_counter` of the log for which the copy was completed; None since an empty disk."""
+
+    complete_incarnation: int | None
+
+
+@dataclass
+class _Session:
+    status: CopyStatus | None = None  # the peer's latest
+    sent_status: CopyStatus | None = None
+    request: PassRequest | None = None  # the peer's, until the tables are loaded
+    unsent_marker: PassMarker | None = None  # the answer to it, until the digests are announced
+    pass_number: int = 0  # of this node's latest request
+    marker: PassMarker | None = None  # the answer to it
+    is_pass_complete: bool = False
+
+
+class CatchUp:
+    """Call `update_state` after each event that may complete a pass, and `handle_tick` every second."""
+
+    def __init__(
+        self, host: Host, state: ClusterState, node_index: int, exchanges: AntiEntropy, cursors: CursorStore
+    ) -> None:
+        self._host, self._state, self._log, self._node_index = host, state, state.log, node_index
+        self._exchanges, self._cursors = exchanges, cursors
+        migrate_table(host.store, COPY_TABLE)
+        rows, damaged_keys = scan_intact_rows(host.store, COPY_TABLE)
+        if rows:
+            self._copy = msgspec.msgpack.decode(rows[0][1], type=_StoredCopy)
+        else:  # A log without this row is from release 0.4.0 or earlier.
+            is_complete = self._log.is_started and not damaged_keys
+            self._copy = _StoredCopy(self._log.incarnation_counter if is_complete else None)
+            self.write_row()
+        self.is_loaded = False
+        self._sessions: dict[str, _Session] = {}
+        # Invariant: a pass of `_min_pass_number` or later started after this node was last outdated.
+        self._pass_number = self._min_pass_number = 1
+        self._evidence: dict[str, PassMarker] = {}  # of each peer's latest complete pass since then
+        self._reconnect_deadlines_s: dict[str, float] = {}
+        self._incarnation = self._log.incarnation_counter
+        self._is_current = self._was_current = False  # the latter since this node's boot
+        self._tick_s = self._live_peer_s = self._current_leader_s = host.clock.get_time_s()
+        self._current_peer_s = self._takeover_s = -math.inf
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the stored copy has been current at some time since the log's last restore."""
+        return self._copy.complete_incarnation == self._log.incarnation_counter
+
+    @property
+    def is_current(self) -> bool:
+        """Whether this node has caught up with its peers, and has been neither paused nor isolated since."""
+        self._check_absence()
+        return self._is_current
+
+    @property
+    def is_synchronized(self) -> bool:
+        """Whether this node is current, or was so and hears no peer that could derive the alarms instead."""
+        if self.is_current:
+            return True
+        is_timed_out = self._host.clock.get_time_s() >= self._current_peer_s + CURRENT_PEER_TIMEOUT_S
+        return self._was_current and self.is_complete and is_timed_out
+
+    def get_status(self) -> CopyStatus:
+        state = CopyState.COMPLETE if self.is_complete else CopyState.INCOMPLETE
+        return CopyStatus(CopyState.CURRENT if self.is_current else state, self._log.incarnation_counter)
+
+    def get_peer_states(self) -> dict[str, CopyState]:
+        """Return the state of each connected peer that has announced one."""
+        sessions = self._sessions.items()
+        return {peer: self._read_state(session.status) for peer, session in sessions if session.status}
+
+    def count_required_buckets(self) -> int:
+        """Return the number of buckets that this node's passes still await."""
+        return sum(map(self._exchanges.count_required_buckets, self._sessions))
+
+    def mark_complete(self) -> None:
+        """Record that no other node has more of this incarnation's initial rows than this one."""
+        if not self.is_complete:
+            self._copy = _StoredCopy(self._log.incarnation_counter)
+            self.write_row()
+            self._host.clock.call_later(0, self.update_state)
+
+    def write_row(self) -> None:
+        self._host.store.put(COPY_TABLE, 0, msgspec.msgpack.encode(self._copy))
+
+    def start_barrier(self) -> int:
+        """Return a number for `is_barrier_passed`."""
+        self._pass_number += 1
+        self.update_state()
+        return self._pass_number
+
+    def is_barrier_passed(self, number: int) -> bool:
+        """Whether this node is current, and has all rows that its live peers had at `start_barrier`."""
+        sessions = [session for peer, session in self._sessions.items() if self._log.is_peer_live(peer)]
+        are_passes_complete = all(item.is_pass_complete and item.pass_number >= number for item in sessions)
+        return self.is_current and bool(sessions) and are_passes_complete
+
+    def handle_connect(self, peer: str) -> None:
+        self._sessions[peer] = _Session()
+        self.update_state()
+
+    def handle_disconnect(self, peer: str) -> None:
+        if self._sessions.pop(peer, None) is not None:
+            self._reconnect_deadlines_s[peer] = self._host.clock.get_time_s() + RECONNECT_TIMEOUT_S
+
+    def handle_message(self, peer: str, message: CatchUpMessage) -> None:
+        session = self._sessions[peer]
+        match message:
+            case CopyStatus():
+                session.status = message
+            case PassRequest():
+                session.request = message
+            case PassMarker() if message.pass_number == session.pass_number:
+                session.marker = message
+                self._exchanges.start_pass(peer)
+
+    def handle_tick(self) -> None:
+        self.update_state()
+        self._tick_s = self._host.clock.get_time_s()
+        self._replace_outdated_leader()
+
+    def update_state(self) -> None:
+        self._check_absence()
+        self._exchanges.sensor_count = self._state.next_fleet.sensor_count
+        for peer, session in self._sessions.items() if self.is_loaded else ():
+            self._answer_request(peer, session)
+            self._advance_pass(peer, session)
+        if not self._is_current and self._has_sufficient_evidence():
+            if not self.is_complete:
+                for marker in self._evidence.values():
+                    self._cursors.adopt_cursors(marker.cursors)
+            self.mark_complete()
+            self._is_current = self._was_current = True
+        status, now_s = self.get_status(), self._host.clock.get_time_s()
+        for peer, session in self._sessions.items():
+            if session.sent_status != status:
+                session.sent_status = status
+                self._host.send(peer, status)
+            if self._log.is_peer_live(peer):
+                self._live_peer_s = now_s
+                if self._read_state(session.status) is CopyState.CURRENT:
+                    self._current_peer_s = now_s
+
+    def _read_state(self, status: CopyStatus | None) -> CopyState:
+        is_comparable = status is not None and status.incarnation == self._log.incarnation_counter
+        return status.state if status and is_comparable else CopyState.INCOMPLETE
+
+    def _check_absence(self) -> None:
+        """After a pause, other timers and messages may precede the tick, so each reader calls this."""
+        now_s = self._host.clock.get_time_s()
+        is_resumed = now_s > self._tick_s + MAX_ABSENCE_S
+        is_isolated = now_s > self._live_peer_s + MAX_ABSENCE_S
+        if is_resumed:
+            self._tick_s = self._current_peer_s = now_s  # The sessions need time to open again.
+        if is_resumed or is_isolated or self._incarnation != self._log.incarnation_counter:
+            self._is_current, self._evidence = False, {}
+            self._incarnation, self._live_peer_s = self._log.incarnation_counter, now_s
+            self._pass_number = self._min_pass_number = self._pass_number + 1
+
+    def _answer_request(self, peer: str, session: _Session) -> None:
+        """The marker's status and cursors are no newer than the digests that precede it."""
+        if (request := session.request) is not None:
+            cursors = self._cursors.export_cursors() if request.needs_cursors and self.is_complete else {}
+            marker = PassMarker(request.pass_number, self.get_status(), self._log.commit_index, cursors)
+            session.request, session.unsent_marker = None, marker
+            self._exchanges.announce_changes(peer)
+        if session.unsent_marker is not None and self._exchanges.is_announced(peer):
+            self._host.send(peer, session.unsent_marker)
+            session.unsent_marker = None
+
+    def _advance_pass(self, peer: str, session: _Session) -> None:
+        if (marker := session.marker) is not None and not session.is_pass_complete:
+            # With an older log, this node would skip the rows of the sensors that it does not know.
+            has_log = self._log.commit_index >= marker.commit_index
+            session.is_pass_complete = has_log and self._exchanges.is_pass_complete(peer)
+            if session.is_pass_complete and marker.pass_number >= self._min_pass_number:
+                self._evidence[peer] = marker
+        has_better_copy = (
+            not self._is_current
+            and marker is not None
+            and session.is_pass_complete
+            and self._read_state(session.status) > self._read_state(marker.status)
+        )
+        if self._log.is_caught_up and (session.pass_number < self._pass_number or has_better_copy):
+            session.pass_number, session.marker, session.is_pass_complete = self._pass_number, None, False
+            self._host.send(peer, PassRequest(self._pass_number, needs_cursors=not self.is_complete))
+
+    def _has_sufficient_evidence(self) -> bool:
+        states = [self._read_state(marker.status) for marker in self._evidence.values()]
+        if not states or CopyState.CURRENT in states:
+            return bool(states)
+        has_complete_copy = self.is_complete or CopyState.COMPLETE in states
+        if len(states) == CLOUD_NODE_COUNT - 1:  # No other copy exists, except in a backup.
+            return has_complete_copy or get_pending_reports(self._state) is None
+        now_s = self._host.clock.get_time_s()
+        awaited = {peer for peer, deadline_s in self._reconnect_deadlines_s.items() if now_s < deadline_s}
+        return has_complete_copy and awaited.union(self._sessions) <= self._evidence.keys()
+
+    def _replace_outdated_leader(self) -> None:
+        """Only the leader handles dispatch commands and signs labels, and both need current tables."""
+        leader, now_s = self._log.leader_index, self._host.clock.get_time_s()
+        state = None if leader is None else self.get_peer_states().get(get_cloud_name(leader))
+        if state in (None, CopyState.CURRENT) or not self.is_current:
+            self._current_leader_s = now_s
+        elif (
+            now_s > self._current_leader_s + TAKEOVER_DELAY_S * (1 + self._node_index)
+            and now_s > self._takeover_s + TAKEOVER_INTERVAL_S
+        ):
+            self._takeover_s = now_s
+            self._log.request_leadership()
