@@ -62,26 +62,31 @@ class FileFormat(Generic[BodyT]):
     def decode_body(self, data: bytes, source: object) -> BodyT:
         """Raise InputError, whose message starts with `source`, unless `data` is an intact file."""
         content, magic_size = memoryview(data)[:-DIGEST_SIZE_BYTES], len(self.magic)
-        if not data.startswith(self.magic):
-            raise InputError(
-                f"{source}: not a maskvote {self.description}: "
-                f"magic is {data[:magic_size]!r}, expected {self.magic!r}"
-            )
+        self.require_magic(data[:magic_size], source)
         if len(content) <= magic_size or hashlib.sha256(content).digest() != data[-DIGEST_SIZE_BYTES:]:
             raise self.create_damage_error(source, "its checksum does not match")
         version, body = content[magic_size], content[magic_size + 1 :]
-        if version != self.version and version not in self.migrations:
-            expected = " or ".join(map(str, sorted({*self.migrations, self.version})))
-            advice = "; a later release of maskvote wrote it" if version > self.version else ""
-            raise InputError(
-                f"{source}: the {self.description} has format {version}, expected {expected}{advice}"
-            )
+        self.require_version(version, source)
         try:
             if migration := self.migrations.get(version):
                 return migration.convert_body(msgspec.msgpack.decode(body, type=migration.body_type))
             return msgspec.msgpack.decode(body, type=self.body_type)
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise self.create_damage_error(source, error) from error
+
+    def require_magic(self, magic: bytes, source: object) -> None:
+        if magic != self.magic:
+            raise InputError(
+                f"{source}: not a maskvote {self.description}: magic is {magic!r}, expected {self.magic!r}"
+            )
+
+    def require_version(self, version: int, source: object) -> None:
+        if version != self.version and version not in self.migrations:
+            expected = " or ".join(map(str, sorted({*self.migrations, self.version})))
+            advice = "; a later release of maskvote wrote it" if version > self.version else ""
+            raise InputError(
+                f"{source}: the {self.description} has format {version}, expected {expected}{advice}"
+            )
 
     def read_file(self, path: Path) -> bytes:
         return read_file(path, self.max_size_bytes, self.description)

@@ -60,9 +60,13 @@ class Cluster(SimulatedCluster):
         request = CommandRequest(f"test-command-{self._command_count}", command)
         return self._wait_for_result(self.start_recovery(request, backup, operator))
 
-    def start_recovery(self, request, backup, operator=FIRST_OPERATOR, cloud_index=0, timeout_s=20):
+    def start_recovery(
+        self, request, backup, operator=FIRST_OPERATOR, cloud_index=0, timeout_s=20, **options
+    ):
         """Return a list that receives the result. The authority signs each incarnation that is required."""
-        submit = partial(self.clouds[cloud_index].node.recoverer.submit_request, operator, request, backup)
+        submit = partial(
+            self.clouds[cloud_index].node.recoverer.submit_request, operator, request, backup, **options
+        )
 
         def handle_result(result):
             if isinstance(result, IncarnationRequiredError):

@@ -59,3 +59,12 @@ def test_cluster_of_an_earlier_release_is_new_only_until_a_node_has_run(authorit
     assert is_cluster_new(tmp_path)
     (tmp_path / used_directory).mkdir(parents=True)
     assert not is_cluster_new(tmp_path)
+
+
+def test_authority_of_an_earlier_release_starts_no_log_that_may_have_run(authority):
+    authority.incarnation_file.unlink()
+    with pytest.raises(InputError, match="may have run before"):
+        issue_number(authority, 1, 0)
+    assert issue_incarnation(authority, Incarnation(1, bytes(32), (bytes(8),)), is_known_new=True).number == 1
+    authority.incarnation_file.unlink()
+    assert issue_number(authority, 2, 0) == 2

@@ -4,7 +4,6 @@ import pytest
 
 from maskvote.cloud.reports import replicated_table
 from maskvote.cloud.reports.admission import RECORD_TABLE
-from maskvote.cloud.reports.backup_pages import export_pages, merge_pages
 from maskvote.cloud.reports.contacts import CONTACT_TABLE
 from maskvote.cloud.reports.records import Record
 from maskvote.cloud.reports.tokens import TOKEN_KEY_TABLE
@@ -88,19 +87,3 @@ def test_nodes_converge_over_many_buckets_and_then_exchange_no_rows(monkeypatch)
     counts = [cloud.host.counters["pulled_report_rows"] for cloud in cluster.clouds]
     cluster.scheduler.run_for(10)
     assert [cloud.host.counters["pulled_report_rows"] for cloud in cluster.clouds] == counts
-
-
-def test_a_restore_has_the_backups_reports_and_the_later_ones_of_the_gateways():
-    cluster = ReportCluster()
-    save_report(cluster, 0)
-    backup, (page_count, pages) = cluster.take_backup(), export_pages(cluster.leader.reports)
-    pages = list(pages)
-    assert len(pages) == page_count
-    cluster.submit_report(create_report(1))
-    cluster.wait_for_numbers([0, 1])
-    for cloud in cluster.clouds:
-        cloud.restore_disk({})
-    restart_machines(*cluster.clouds)
-    list(merge_pages(cluster.clouds[0].node.reports, pages))
-    cluster.run_recovery(backup)
-    cluster.wait_for_numbers([0, 1])

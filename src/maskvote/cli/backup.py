@@ -16,28 +16,24 @@ from maskvote.time_format import format_time
 def run_backup_command(
     session: Session, output: Annotated[Path, typer.Argument(help="The file to create.")]
 ) -> None:
-    """Save the log and the committed state. The file holds no key."""
-    from maskvote.atomic_files import write_file
-    from maskvote.cloud.api.backup import BACKUP_FORMAT
-    from maskvote.cloud.api.client import Request
-    from maskvote.consensus.backup import decode_snapshot
+    """Save the log and the sensors' reports. The file holds no key."""
+    from maskvote.atomic_files import create_file
+    from maskvote.cloud.api.backup_download import download_backup
 
-    session.client.select_node()
-    data = session.client.send_request(Request("GET", "/v1/backup"))
-    backup = BACKUP_FORMAT.decode_body(data, "the cloud node's reply")
-    verified = decode_snapshot(backup.log)
-    if lost := sorted(verified.snapshot.hashes.keys() - {entry.index for entry in verified.entries}):
+    with create_file(output, is_private=True, can_replace=False) as file:
+        download = download_backup(session.client, file, output)
+    if download.lost_indexes:
         print(
-            f"Warning: the backup lacks the old log entries {lost}, which are damaged on every "
-            "reachable cloud node.",
+            f"Warning: the backup lacks the old log entries {download.lost_indexes}, which are damaged on "
+            "every reachable cloud node.",
             file=sys.stderr,
         )
+    version, size_bytes = download.version, download.size_bytes
     with redirect_messages(output):
-        write_file(output, data, is_private=True, can_replace=False)
         if session.is_json:
-            print_json({"version": backup.version, "path": str(output), "size_bytes": len(data)})
+            print_json({"version": version, "path": str(output), "size_bytes": size_bytes})
         else:
-            print(f"Wrote a backup of version {backup.version} to {output} ({len(data):,} bytes).")
+            print(f"Wrote a backup of version {version} to {output} ({size_bytes:,} bytes).")
 
 
 def run_restore_command(
@@ -53,19 +49,21 @@ def run_restore_command(
 ) -> None:
     """Publish a backup's training state and release as a new version. No version number is used twice."""
     from maskvote.cli.recovery import restore_log
-    from maskvote.cloud.api.backup import BACKUP_FORMAT
+    from maskvote.cloud.api.restore_client import open_backup
     from maskvote.cloud.commands.restore import build_restore_command
     from maskvote.cloud.state.release_state import Releases
     from maskvote.consensus.backup import decode_snapshot
 
-    data = BACKUP_FORMAT.read_file(file)
-    backup = BACKUP_FORMAT.decode_body(data, file)
-    if backup.cluster_id.hex() != (cluster_id := session.client.known_clouds.anchor.cluster_id.hex()):
-        raise InputError(f"{file}: the backup is of cluster {backup.cluster_id.hex()}, not {cluster_id}")
+    with open_backup(file) as source:
+        backup, cluster_id = source.backup, session.client.known_clouds.anchor.cluster_id
+        if backup.cluster_id != cluster_id:
+            raise InputError(
+                f"{file}: the backup is of cluster {backup.cluster_id.hex()}, not {cluster_id.hex()}"
+            )
+        if after_disk_loss:
+            restore_log(session, authority, source)
+            return
     origin = f"It continues from version {backup.version}, saved at {format_time(backup.time_s)}."
-    if after_disk_loss:
-        restore_log(session, authority, decode_snapshot(backup.log), data)
-        return
     status = session.client.get_status()
     if not status.is_caught_up:
         raise StalledError(f"{status.reason}\nIf all three cloud disks are lost, add --after-disk-loss.")

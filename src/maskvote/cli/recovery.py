@@ -1,8 +1,10 @@
 """Starts, restores or overrides the log. The commands import this module only when they run."""
 
 import sys
+import time
 import uuid
 from contextlib import suppress
+from copy import copy
 from functools import partial
 from pathlib import Path
 
@@ -10,10 +12,22 @@ import msgspec
 
 from maskvote.cli.operator_options import ChangeSession, Session
 from maskvote.cli.output import print_json
-from maskvote.cloud.api.client import Request
-from maskvote.cloud.api.recovery_client import RecoveryOptions, RestoreOptions, run_bootstrap, run_recovery
+from maskvote.cloud.api.client import ApiClient, Request
+from maskvote.cloud.api.recovery_client import (
+    RecoveryOptions,
+    RecoveryResult,
+    RestoreOptions,
+    run_bootstrap,
+    run_recovery,
+)
+from maskvote.cloud.api.restore_client import (
+    BackupFile,
+    find_unfinished_restore,
+    upload_pages,
+    wait_for_reports,
+)
 from maskvote.cloud.commands.nodes import adopt_cloud_registry
-from maskvote.consensus.backup import VerifiedBackup, read_genesis_backup
+from maskvote.consensus.backup import decode_snapshot, read_genesis_backup
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.incarnations import Incarnation
 from maskvote.protocol.keys import is_key_set_valid
@@ -21,6 +35,23 @@ from maskvote.provisioning.incarnations import issue_incarnation
 from maskvote.provisioning.pair_keys import upload_missing_keys
 from maskvote.provisioning.replacement import sign_later_keys
 from maskvote.runtime.credentials import read_file
+
+PROGRESS_INTERVAL_S = 5.0
+RESTORE_ADVICE = (
+    "A restore requires all three cloud nodes to be running and connected, and 60% of the gateways. "
+    "If more gateways or a cloud node are permanently lost, `maskvote nodes override-quorum` within "
+    "an hour also restores this backup."
+)
+
+
+class _ProgressPrinter:
+    def __init__(self) -> None:
+        self._printed_s = time.monotonic()
+
+    def print_progress(self, text: str) -> None:
+        if time.monotonic() >= self._printed_s + PROGRESS_INTERVAL_S:
+            self._printed_s = time.monotonic()
+            print(text, file=sys.stderr)
 
 
 def _sign_incarnation(session: Session, authority: Path | None, required: Incarnation) -> Incarnation:
@@ -65,12 +96,13 @@ def select_recovery_credential(session: Session, authority: Path | None) -> None
     )
 
 
-def restore_log(
-    session: ChangeSession, authority: Path | None, backup: VerifiedBackup | None = None, data: bytes = b""
-) -> None:
-    """`data` is the file of `backup`. Without a backup, the log continues from the genesis."""
+def restore_log(session: ChangeSession, authority: Path | None, file: BackupFile | None = None) -> None:
+    """Without a backup, the log continues from the genesis."""
     client, issuer, key_set = session.client, session.load_authority(authority), None
-    backup = backup or read_genesis_backup(issuer.anchor, read_file(issuer.genesis_file))
+    if file is None:
+        backup = read_genesis_backup(issuer.anchor, read_file(issuer.genesis_file))
+    else:
+        backup = decode_snapshot(file.backup.log)
     select_recovery_credential(session, authority)
     # If the gateways' disks are lost too, only the running cloud nodes may show that a key was replaced.
     for address in set(client.addresses) - client.node_identities.keys():
@@ -80,25 +112,56 @@ def restore_log(
     if is_key_set_valid(issuer.anchor, backup.read_topology().key_set):
         topology = adopt_cloud_registry(backup.read_topology(), issuer.anchor, clouds)
         key_set = sign_later_keys(issuer, topology, client.node_identities.values())
-    options = RestoreOptions(clouds=clouds, head_hash=backup.snapshot.head.hash, key_set=key_set)
+    options = RestoreOptions(
+        clouds=clouds,
+        head_hash=backup.snapshot.head.hash,
+        key_set=key_set,
+        pages_hash=b"" if file is None else file.pages_hash,
+        joined_index=None if file is None else find_unfinished_restore(client, file.pages_hash),
+    )
+    commit_recovery(session, options, "The log is restored.", authority, file)
+
+
+def _run_recovery(
+    session: ChangeSession, options: RecoveryOptions, authority: Path | None, file: BackupFile | None
+) -> RecoveryResult:
+    """Return once two cloud nodes have the entry, and the reports of any backup that it restores."""
+    printer, is_restore = _ProgressPrinter(), isinstance(options, RestoreOptions)
+    is_joining = isinstance(options, RestoreOptions) and options.joined_index is not None
+
+    def upload_missing_pages(client: ApiClient) -> bool:
+        if file is None or not isinstance(options, RestoreOptions):
+            return False
+        return upload_pages(client, options, file, printer.print_progress)
+
     try:
-        commit_recovery(session, options, "The log is restored.", authority, data)
+        data = b""
+        if file is not None and not is_joining:
+            upload_missing_pages(session.client)
+            data = file.encode_without_pages()
+        result = run_recovery(session.client, options, partial(_sign_incarnation, session, authority), data)
     except StalledError as error:
-        advice = (
-            "A restore requires all three cloud nodes to be running and connected, and 60% of the gateways. "
-            "If more gateways or a cloud node are permanently lost, `maskvote nodes override-quorum` within "
-            "an hour also restores this backup."
-        )
-        raise StalledError(f"{error}\n{advice}") from error
+        raise StalledError(f"{error}\n{RESTORE_ADVICE}" if is_restore else str(error)) from error
+    if result.are_reports_pending:
+        # The restored log may not list the operator's credential.
+        root_client, directory = copy(session.client), session.find_authority(authority)
+        root_client.load_credential(directory / "root.crt", directory / "root.key")
+        upload_again = partial(upload_missing_pages, root_client)
+        wait_for_reports(root_client, result.entry_index, printer.print_progress, upload_again)
+    return msgspec.structs.replace(result, are_reports_pending=False)
 
 
 def commit_recovery(
-    session: ChangeSession, options: RecoveryOptions, message: str, authority: Path | None, data: bytes = b""
+    session: ChangeSession,
+    options: RecoveryOptions,
+    message: str,
+    authority: Path | None,
+    file: BackupFile | None = None,
 ) -> None:
     """Run a recovery ballot and print the result, with `message` unless the output is JSON."""
     command_id = session.command_id or uuid.uuid4().hex
     options = msgspec.structs.replace(options, command_id=command_id, reason=session.reason)
-    result = run_recovery(session.client, options, partial(_sign_incarnation, session, authority), data)
+    result = _run_recovery(session, options, authority, file)
     if session.is_json:
         print_json(result)
     else:

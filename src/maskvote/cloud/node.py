@@ -23,6 +23,7 @@ from maskvote.cloud.gateways.round_deadline import find_announced_deadline
 from maskvote.cloud.reports.service import ReportMessage, ReportService
 from maskvote.cloud.restore.recovery import Recoverer
 from maskvote.cloud.restore.release_adoption import ReleaseAdopter
+from maskvote.cloud.restore.report_restorer import ReportRestorer
 from maskvote.cloud.rounds.coordinator import Coordinator, Phase
 from maskvote.cloud.rounds.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.rounds.heartbeats import HeartbeatMonitor
@@ -141,8 +142,16 @@ class CloudNode:
         )
         identities = ChainMap(self._peers, {credentials.identity.name: credentials.identity})
         self.recoverer = Recoverer(
-            host, config, self.anchor, self.state, identities, self._apply_topology, genesis_gateways
+            host,
+            config,
+            self.anchor,
+            self.state,
+            identities,
+            self._apply_topology,
+            genesis_gateways,
+            self.reports.catch_up,
         )
+        self.report_restorer = ReportRestorer(host, self.state, self._proposer, self.reports)
         self._applied_topology = b"", False  # the part's hash, and `log.is_started`
         self._announced_index = self.log.commit_index
         self._was_leader = self._has_log_changed = False
@@ -155,6 +164,7 @@ class CloudNode:
         self.log.start()
         self._watchdog.start()
         self.reports.start()
+        self.report_restorer.start()
         self.field.calibrator.run_check()
         self.field.stages.run_check()
         self._open_labels.run_check()
@@ -171,6 +181,7 @@ class CloudNode:
         else:
             self.reports.repair_row(table, key)
             self.field.repair_row(table, key)
+            self.report_restorer.repair_row(table, key)
 
     def _must_keep_record(self, data: bytes) -> bool:
         """The latest round stays too, since `districts list` shows its figures throughout a pause."""
@@ -425,6 +436,7 @@ class CloudNode:
         self.releaser.update_job()
         self._adopter.request_releases(self._publisher.sessions.values())
         self.reports.handle_log_change()
+        self.report_restorer.handle_log_change()
         self.field.monitor.handle_log_change()
         self.dispatch.verdicts.handle_log_change()
         self._proposer.advance_log()

@@ -20,6 +20,10 @@ from maskvote.protocol.incarnations import (
 from maskvote.provisioning.authority import Authority, IncarnationRecord, load_authority
 
 BOOTSTRAP_TIMEOUT_S = 120.0
+RESTORE_ADVICE = (
+    "Run `maskvote restore FILE --after-disk-loss`, or if no backup exists, "
+    "`maskvote bootstrap --after-disk-loss`"
+)
 
 
 def read_incarnation_record(authority: Authority) -> IncarnationRecord | None:
@@ -37,18 +41,27 @@ def read_incarnation_record(authority: Authority) -> IncarnationRecord | None:
         ) from error
 
 
-def issue_incarnation(authority: Authority, required: Incarnation) -> Incarnation:
-    """Return a certificate that satisfies `required`. It is on the disk first, so no number is used twice."""
+def issue_incarnation(authority: Authority, required: Incarnation, is_known_new: bool = False) -> Incarnation:
+    """Return a certificate that satisfies `required`. It is on the disk first, so no number is used twice.
+
+    An authority without a record starts a log only with `is_known_new`, as from `is_cluster_new`.
+    """
     with (authority.directory / "root.key").open("rb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        last = (read_incarnation_record(authority) or IncarnationRecord(1, None)).last
+        record = read_incarnation_record(authority)
+        if record is None and required.number == FIRST_INCARNATION and not is_known_new:
+            raise InputError(
+                f"{authority.incarnation_file} is missing, as in an authority of release 0.3.0 or earlier, "
+                f"so this cluster's log may have run before. {RESTORE_ADVICE}, which also starts a cluster "
+                "that has never run"
+            )
+        last = None if record is None else record.last
         age_s = time.time() - authority.root_certificate.not_valid_before_utc.timestamp()
         signed = sign_incarnation(authority.root_key, authority.anchor.cluster_id, required, last, age_s)
         if required.number == FIRST_INCARNATION < signed.number:
             raise InputError(
                 f"{authority.incarnation_file}: this cluster's log was started before, and the cloud nodes "
-                "have lost it. Run `maskvote restore FILE --after-disk-loss`, or if no backup exists, "
-                "`maskvote bootstrap --after-disk-loss`"
+                f"have lost it. {RESTORE_ADVICE}"
             )
         content = msgspec.json.encode(IncarnationRecord(1, signed))
         write_file(authority.incarnation_file, content, is_private=True)
@@ -56,9 +69,10 @@ def issue_incarnation(authority: Authority, required: Incarnation) -> Incarnatio
 
 
 def bootstrap_cluster(cluster_directory: Path, timeout_s: float = BOOTSTRAP_TIMEOUT_S) -> bool:
-    """Start the log of the cluster in `cluster_directory`. Return False if it runs already."""
+    """Start the log of a cluster that `is_cluster_new` before its nodes ran. Return False if it runs."""
     client = ApiClient(cluster_directory / "operators/admin/operator.toml", timeout_s)
-    return run_bootstrap(client, partial(issue_incarnation, load_authority(cluster_directory / "authority")))
+    authority = load_authority(cluster_directory / "authority")
+    return run_bootstrap(client, partial(issue_incarnation, authority, is_known_new=True))
 
 
 def is_cluster_new(cluster_directory: Path) -> bool:

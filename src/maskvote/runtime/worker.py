@@ -57,7 +57,7 @@ class ProcessWorker:
     """
 
     def __init__(self) -> None:
-        self._jobs: queue.SimpleQueue[_Job] = queue.SimpleQueue()
+        self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
         self._thread: threading.Thread | None = None
         self._child: tuple[subprocess.Popen[bytes], Connection] | None = None
 
@@ -77,9 +77,16 @@ class ProcessWorker:
         self._jobs.put(job)
         return job
 
+    def stop_process(self) -> None:
+        """End the process after the submitted jobs, to free its memory. A later job starts another."""
+        if self._thread is not None:
+            self._jobs.put(None)
+
     def _dispatch_jobs(self, loop: asyncio.AbstractEventLoop) -> None:
         while True:
-            job = self._jobs.get()
+            if (job := self._jobs.get()) is None:
+                self._stop_child()
+                continue
             try:
                 outcome = self._run_job(job)
             except Exception as error:

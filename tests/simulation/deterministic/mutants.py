@@ -11,6 +11,7 @@ from maskvote.aggregation.rule import DistrictVotes
 from maskvote.cloud import node as cloud_node
 from maskvote.cloud.commands import apply as commands_apply
 from maskvote.cloud.reports.anti_entropy import AntiEntropy
+from maskvote.cloud.reports.catch_up import CatchUp
 from maskvote.cloud.reports.label_pages import PageDistributor
 from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.rounds import collection
@@ -263,6 +264,21 @@ def remove_report_backlog(monkeypatch):
     """A cloud node gets only the reports that arrive during its session, from gateways and peers."""
     monkeypatch.setattr(ReportQueue, "find_sequence", lambda queue, _: queue.end_sequence)
     monkeypatch.setattr(AntiEntropy, "_request_buckets", lambda *_: None)
+
+
+def complete_copy_without_peers(monkeypatch):
+    """As in release 0.4.0, a node that has no peer counts as caught up."""
+    has_evidence, is_passed = CatchUp._has_sufficient_evidence, CatchUp.is_barrier_passed
+
+    def is_alone(catch_up):
+        return catch_up._log.is_caught_up and not catch_up._sessions
+
+    monkeypatch.setattr(
+        CatchUp, "_has_sufficient_evidence", lambda self: is_alone(self) or has_evidence(self)
+    )
+    monkeypatch.setattr(
+        CatchUp, "is_barrier_passed", lambda self, number: is_alone(self) or is_passed(self, number)
+    )
 
 
 def remove_alarm_derivation(monkeypatch):

@@ -43,6 +43,7 @@ MAX_SEED_COUNT = 300
         (mutants.remove_label_distribution, "liveness: .* has the labels"),
         (mutants.confirm_unforwarded_reports, "reports"),
         (mutants.remove_report_backlog, "liveness: .* reports"),
+        (mutants.complete_copy_without_peers, "U1"),
         (mutants.remove_alarm_derivation, "liveness: .* P12"),
         (mutants.remove_version_archive, "P1: .* has lost version"),
         (mutants.remove_pending_change_adoption, "liveness: .* invited sensors answered"),

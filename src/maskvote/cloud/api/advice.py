@@ -40,6 +40,9 @@ _ADVICE_BY_PATTERN = {
     r"cannot aggregate|release of version \d+ failed": (
         "The leader logs the traceback and retries. If the error persists, try `maskvote rollback VERSION`."
     ),
+    r"restored backup's reports": (
+        "If no `maskvote restore FILE --after-disk-loss` is running, repeat it. It keeps its progress."
+    ),
     r"unavailable: ": (
         "Restart the unavailable nodes, or repair their network. A node with an empty disk catches up by "
         "itself; one that has lost its key needs `maskvote nodes replace`."

@@ -22,6 +22,8 @@ ROOT_KEY_PATHS = (
     "/v1/commands",
     "/v1/bootstrap",
     "/v1/recovery",
+    "/v1/recovery-pages",
+    "/v1/recovery-progress",
     "/v1/override",
 )
 ROOT_KEY_REFUSAL = "the root key is accepted only for recovery; run `maskvote operators recover`"

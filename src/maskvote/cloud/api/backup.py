@@ -26,9 +26,15 @@ class Backup(msgspec.Struct, frozen=True):
     reports: list[bytes] = []  # see cloud/reports/backup_pages.py
 
 
-# Formats 1 and 2 have no reports. The log of format 1 is never compacted, and has old parts.
+# Formats 1 and 2 have no reports, and format 3 neither cursors nor alarm checkpoints among them. The log of
+# format 1 is never compacted, and has old parts.
 BACKUP_FORMAT = FileFormat(
-    "backup", b"MVBACKUP", 3, Backup, 16 * 2**30, dict.fromkeys((1, 2), Migration(Backup, lambda body: body))
+    "backup",
+    b"MVBACKUP",
+    4,
+    Backup,
+    16 * 2**30,
+    dict.fromkeys((1, 2, 3), Migration(Backup, lambda body: body)),
 )
 
 

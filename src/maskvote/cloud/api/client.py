@@ -4,9 +4,10 @@ import http.client
 import ssl
 import time
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 from urllib.parse import urlencode
@@ -28,6 +29,7 @@ DEFAULT_TIMEOUT_S = 20.0
 CONNECT_TIMEOUT_S, MIN_CONNECT_TIMEOUT_S = 2.0, 0.5
 STATUS_TIMEOUT_S = 3.0
 RETRY_DELAY_S = 0.1
+REPLY_PIECE_SIZE_BYTES = 2**20
 # One answer could be from a replaced node, which does not report its own replacement.
 MIN_STATUS_ANSWERS = 2
 # After this many passes over the nodes that reach only followers, a change asks one of them to take over.
@@ -64,10 +66,13 @@ class ExpiryRefusalError(UnreachableError):
 
 @dataclass(frozen=True)
 class Request:
+    """`read_reply` consumes the pieces of a successful reply, once per attempt. The result is then empty."""
+
     method: str
     path: str
     query: Query | None = None
     body: bytes | None = None
+    read_reply: Callable[[Iterator[bytes]], object] | None = None
 
 
 class ApiClient:
@@ -242,6 +247,8 @@ class ApiClient:
             connection.sock.settimeout(timeout_s)
             connection.request(request.method, f"{request.path}?{query}", request.body)
             response = connection.getresponse()
+            if request.read_reply is not None and response.status == http.HTTPStatus.OK:
+                request.read_reply(iter(partial(response.read, REPLY_PIECE_SIZE_BYTES), b""))
             body = response.read()
         except ssl.SSLCertVerificationError as error:
             reason = f"not a cloud node of the cluster of {self.config_file}: {error.verify_message}"

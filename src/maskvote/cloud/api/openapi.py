@@ -50,6 +50,7 @@ _BODY_TYPES: dict[str, object] = {
     "/v1/bootstrap": BootstrapRequest,
     "/v1/override": OverrideRequest,
     "/v1/recovery": bytes,
+    "/v1/recovery-pages": bytes,
 }
 _ERRORS = {
     "400": "The request is invalid, or does not apply to the cluster's state. Nothing has changed.",

@@ -57,11 +57,15 @@ class RestoreOptions(RecoveryOptions, frozen=True):
     """Without `head_hash`, that of the backup's last entry, a log that commits refuses the restore unread.
 
     A request without a body restores the backup with that hash which the node has retained, or the genesis.
+    With `pages_hash`, the body omits the pages, which a cloud node has staged, and the reply does not wait
+    for their rows. With `joined_index`, a node whose last restore is that entry only returns its result.
     """
 
     clouds: CloudRegistry | None = None
     head_hash: bytes | None = None
     key_set: KeySet | None = None
+    pages_hash: Annotated[bytes, msgspec.Meta(max_length=32)] | None = None
+    joined_index: int | None = None
 
 
 class RecoveryResult(CommandResult, frozen=True):
@@ -69,11 +73,13 @@ class RecoveryResult(CommandResult, frozen=True):
 
     `has_revocations` says that the restore applied a revocation list which a full quorum vouches for.
     `is_quorum_partial` says that too many gateways were overridden or wiped for that.
+    With `are_reports_pending`, the restore lasts until `/v1/recovery-progress` has no `pending_hash`.
     """
 
     restored_version: int | None = None
     has_revocations: bool = False
     is_quorum_partial: bool = False
+    are_reports_pending: bool = False
 
 
 def run_bootstrap(client: ApiClient, sign: IncarnationSigner) -> bool:

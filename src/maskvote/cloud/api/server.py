@@ -11,6 +11,7 @@ from aiohttp import web
 from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.alarm_reads import ALARM_PARAMETERS, HISTORY_PARAMETERS
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
+from maskvote.cloud.api.backup_writer import BackupWriter, ReportsPendingError
 from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
 from maskvote.cloud.api.event_reads import EVENT_PARAMETERS, SENSOR_PARAMETERS
@@ -51,7 +52,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         CommandPreparer(node.state, node.anchor, node.dispatch),
         ListReader(node.state, node.reports, node.field.stages),
     )
-    events = reader.events
+    events, backups, restores = reader.events, BackupWriter(node), recovery.RestoreHandler(node)
 
     async def get_description(_: web.Request) -> Schema:
         return await asyncio.to_thread(build_description, routes)
@@ -93,13 +94,15 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/labels", reader.field.get_labels, "sensor", "first_sensor", "district", *PAGE_PARAMETERS),
         read("/v1/label-progress", reader.field.get_label_progress, "district", *PAGE_PARAMETERS),
         read("/v1/model", reader.get_model, "version"),
-        read("/v1/backup", partial(recovery.get_backup, node), access="administrator"),
+        read("/v1/backup", backups.get_backup, access="administrator"),
         read("/v1/pair-keys", reader.get_key_requests, "gateway", *PAGE_PARAMETERS),
         write("/v1/pair-keys", partial(writes.add_pair_keys, node), "take_over"),
         write("/v1/commands", partial(writes.run_command, node, preparer), "take_over"),
         write("/v1/bootstrap", partial(recovery.bootstrap_log, node), "take_over", needs_catch_up=False),
         write("/v1/override", partial(recovery.override_quorum, node), needs_catch_up=False),
-        write("/v1/recovery", partial(recovery.restore_log, node), "options", needs_catch_up=False),
+        write("/v1/recovery", restores.restore_log, "options", needs_catch_up=False),
+        write("/v1/recovery-pages", restores.add_pages, "options", "previous_hash", needs_catch_up=False),
+        read("/v1/recovery-progress", restores.get_progress, access="administrator", needs_catch_up=False),
     ]
     return routes
 
@@ -138,7 +141,7 @@ async def _build_response(
         reply = ErrorReply(
             node.log.get_wait_reason() or str(error),
             reader.get_leader_address(),
-            isinstance(error, ReleasePendingError),
+            isinstance(error, ReleasePendingError | ReportsPendingError),
         )
         return _create_error_response(reply, HTTPStatus.SERVICE_UNAVAILABLE)
     except (StalledError, DamagedEntryError) as error:

@@ -8,6 +8,7 @@ from maskvote.cloud.api.advice import find_advice
 from maskvote.cloud.api.radio_summary import summarize_radio
 from maskvote.cloud.api.views import Health, NodeRow, NodeState, RoundProgress, Status
 from maskvote.cloud.node import CloudNode, RoundStatus
+from maskvote.cloud.reports.pending_reports import get_pending_reports
 from maskvote.cloud.state.operators import CloudRecord, CloudRegistry
 from maskvote.cloud.state.report_keys import list_missing_report_keys
 from maskvote.protocol.entries import decode_record
@@ -130,6 +131,8 @@ def _describe_damage(node: CloudNode) -> str:
 
 
 def _describe_missing_reports(node: CloudNode) -> str:
+    if get_pending_reports(node.state) is not None:
+        return "; the restored backup's reports are not on two cloud nodes yet"
     if node.log.is_leader and not node.reports.is_current:
         return "; the leader is catching up with the other cloud nodes' reports"
     return ""

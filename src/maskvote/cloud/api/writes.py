@@ -46,9 +46,13 @@ MIN_DEFERRING_GATEWAY_COUNT = 32
 BodyT = TypeVar("BodyT")
 
 
-async def read_body(request: web.Request, max_size_bytes: int) -> bytes:
+def require_content_length(request: web.Request, max_size_bytes: int) -> None:
     if request.content_length is None or request.content_length > max_size_bytes:
         raise InputError(f"Content-Length is {request.content_length}; expected at most {max_size_bytes}")
+
+
+async def read_body(request: web.Request, max_size_bytes: int) -> bytes:
+    require_content_length(request, max_size_bytes)
     return await request.content.read()
 
 

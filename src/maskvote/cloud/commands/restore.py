@@ -68,17 +68,19 @@ def resume_releases(state: ClusterState, saved: Releases, jobs: list[ReleaseJob]
 
     The release that a pending rollback withdraws gets no new number, so it displaces none in the fleet.
     A staged release needs an approval, since its stage may have been stopped after the backup.
+    A running stage ends. If `saved` has no release, the deployed one is renumbered to replace the sample's.
     """
-    releases = state.releases
-    if jobs and (jobs[0].is_forced or saved.deployed is None):
+    releases, is_forced = state.releases, bool(jobs) and jobs[0].is_forced
+    if jobs and (is_forced or saved.deployed is None):
         jobs = [msgspec.structs.replace(jobs[0], version_number=number), *jobs[1:]]
-    elif saved.deployed is not None:
-        releases = releases.deploy_candidate(saved.deployed.replace_number(number), state.log.next_index)
+    deployed = saved.deployed or (releases.deployed if releases.staged is not None else None)
+    if deployed is not None and not is_forced:
+        releases = releases.deploy_candidate(deployed.replace_number(number), state.log.next_index)
     unapproved, note = saved.unapproved, saved.note
     if saved.staged is not None:
         unapproved = saved.staged.candidate
         note = f"version {unapproved.release.number} is not released: {RESTORED_STAGE_NOTE}"
-    releases = msgspec.structs.replace(releases, unapproved=unapproved, note=note)
+    releases = msgspec.structs.replace(releases, unapproved=unapproved, note=note, staged=None)
     return {"releases": releases, "release_jobs": jobs}
 
 

@@ -179,6 +179,7 @@ class CatchUp:
                     self._cursors.adopt_cursors(marker.cursors)
             self.mark_complete()
             self._is_current = self._was_current = True
+            self._host.record_event("reports_caught_up")
         status, now_s = self.get_status(), self._host.clock.get_time_s()
         for peer, session in self._sessions.items():
             if session.sent_status != status:
@@ -232,6 +233,8 @@ class CatchUp:
         if self._log.is_caught_up and (session.pass_number < self._pass_number or has_better_copy):
             session.pass_number, session.marker, session.is_pass_complete = self._pass_number, None, False
             self._host.send(peer, PassRequest(self._pass_number, needs_cursors=not self.is_complete))
+            if not self._is_current:
+                self._host.record_event("reports_catching_up", peer=peer, is_complete=self.is_complete)
 
     def _has_sufficient_evidence(self) -> bool:
         states = [self._read_state(marker.status) for marker in self._evidence.values()]

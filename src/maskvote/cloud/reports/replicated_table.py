@@ -54,6 +54,14 @@ class ReplicatedTable:
     def list_keys(self) -> NDArray[np.intp]:
         return np.flatnonzero(self._digests)
 
+    def has_row(self, key: int) -> bool:
+        return 0 <= key < len(self._digests) and bool(self._digests[key])
+
+    def validate_row(self, value: bytes) -> None:
+        """Raise an error unless `value` passes the decoder of the merge, and that keeps all of it."""
+        if (size_bytes := len(self._merge(value, value))) != len(value):
+            raise ValueError(f"it has {len(value)} bytes, and {size_bytes} after decoding and encoding")
+
     def get_row(self, key: int) -> bytes:
         try:
             return self._host.store.get(self.name, key) or b""

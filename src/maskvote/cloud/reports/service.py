@@ -86,6 +86,12 @@ class ReportService:
     def read_journals(self, sensor: int, includes_archive: bool = False) -> list[Journal]:
         return Record(self.records.get_row(sensor)).list_journals(includes_archive)
 
+    def export_cursors(self) -> dict[int, messages.QueueCursor]:
+        return self._uploads.export_cursors()
+
+    def adopt_cursors(self, cursors: dict[int, messages.QueueCursor]) -> None:
+        self._uploads.adopt_cursors(cursors)
+
     def list_reported_districts(self) -> NDArray[np.bool_]:
         """Return for each district whether a missing contact means that nobody hears the sensor.
 

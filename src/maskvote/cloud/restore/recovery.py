@@ -16,12 +16,14 @@ from maskvote.cloud.commands.apply import (
 )
 from maskvote.cloud.commands.nodes import adopt_cloud_registry
 from maskvote.cloud.commands.restore import build_recovered_releases
+from maskvote.cloud.reports.catch_up import CatchUp
+from maskvote.cloud.reports.pending_reports import PENDING_REPORTS_PART, PendingReports, get_pending_reports
 from maskvote.cloud.restore.cohort_recovery import build_resumed_cohort_parts
 from maskvote.cloud.restore.revocation_adoption import adopt_revocations, amend_state, select_revocations
 from maskvote.cloud.rounds.proposer import DoneCallback
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState, build_version_change
-from maskvote.cloud.state.operators import Operator
+from maskvote.cloud.state.operators import CloudRegistry, Operator
 from maskvote.cloud.state.records import encode_change
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.log import QuorumLog
@@ -69,12 +71,15 @@ class Recoverer:
         peers: Mapping[str, Identity],
         check_sessions: Callback,
         genesis_gateways: Sequence[NodeRecord],
+        catch_up: CatchUp,
     ) -> None:
+        self._catch_up = catch_up
         self._select_revocations = partial(select_revocations, genesis_gateways=genesis_gateways)
         self._host, self._config, self._anchor, self._state = host, config, anchor, state
         self._log, self._peers, self._check_sessions = state.log, peers, check_sessions
         self._unused_backup: VerifiedBackup | None = None
-        self._last_restore = commands.RecordRecovery(0)  # An override continues it.
+        # An override continues the restore of that backup, with these two.
+        self._last_restore, self.unused_pages_hash = commands.RecordRecovery(0), b""
         self._retention_timer: Timer | None = None
         self._revocations: dict[int, SignedRevocations] = {}  # by gateway
         self._replaced_key: tuple[int, int] | None = None
@@ -92,13 +97,18 @@ class Recoverer:
         timeout_s: float,
         on_done: DoneCallback,
         incarnation: Incarnation | None = None,
+        pages_hash: bytes = b"",
+        on_start: Callback | None = None,
     ) -> None:
-        """Commit a RevokeGateways, or a RecordRecovery with its `backup`.
+        """Commit a RevokeGateways, or a RecordRecovery with its `backup` and the hash of that one's pages.
 
         `on_done` gets the index of the entry with the request's ID, an InputError or a StalledError. For a
         restore without a sufficient `incarnation`, it gets an IncarnationRequiredError.
+        `on_start` runs unless the request is repeated, or what this node knows already refuses it.
         """
-        deadline_s = self._host.clock.get_time_s() + timeout_s
+        deadline_s, is_refused = self._host.clock.get_time_s() + timeout_s, False
+        command = request.command
+        restore = command if isinstance(command, commands.RecordRecovery) else self._last_restore
 
         def finish_request(result: int | Exception) -> None:
             if (index := self.find_entry_index(request.command_id)) is not None:
@@ -107,37 +117,50 @@ class Recoverer:
             else:
                 if backup is not None and isinstance(result, StalledError | IncarnationRequiredError):
                     self._retain_backup(backup)
+                    self._last_restore, self.unused_pages_hash = restore, pages_hash
                 on_done(result)
             self._check_sessions()
+
+        def finish_ballot(result: int | Exception) -> None:
+            nonlocal is_refused
+            is_refused = isinstance(result, InputError)
+            if result == self._log.incarnation_counter and get_pending_reports(self._state) is None:
+                self._catch_up.mark_complete()  # The restored backup has no reports.
+            finish_request(result)
+
+        def announce_start() -> None:
+            if is_refused:
+                return
+            if backup is not None:
+                peers = [get_cloud_name(index) for index in self._log.get_peer_commit_indexes()]
+                self._host.broadcast(peers, RestoreNotice(backup.snapshot.head.hash))
+            if on_start is not None:
+                on_start()
 
         if (index := self.find_entry_index(request.command_id)) is not None:
             finish_request(index)
             return
-        command = request.command
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
-        if isinstance(command, commands.RecordRecovery):
-            self._last_restore = command
-        if backup is not None:
-            peers = [get_cloud_name(index) for index in self._log.get_peer_commit_indexes()]
-            self._host.broadcast(peers, RestoreNotice(backup.snapshot.head.hash))
+        restored_hash = self.unused_pages_hash if backup is None else pages_hash
         if restored := backup or self.find_unused_backup():
             self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
             self._refused_gateways, self.request_peers = set(), set(self._peers)
             self._saved_gateways = restored.read_topology().gateways
             gateways = [name for name in self._peers if name.startswith("gateway-")]
             self._host.broadcast(gateways, RevocationsRequest())
-        clouds = self._last_restore.clouds
+        clouds = restore.clouds
         recovery = Recovery(
-            partial(self._build_entry, operator, request),
+            partial(self._build_entry, operator, request, clouds, restored_hash),
             frozenset(map(get_gateway_name, lost)),
             restored,
-            self._last_restore.key_set or (clouds.key_set if clouds else None),
+            restore.key_set or (clouds.key_set if clouds else None),
             partial(_has_command_id, request.command_id),
             command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
             incarnation,
             self._refused_gateways,
         )
-        self._log.start_recovery(recovery, timeout_s, finish_request)
+        self._log.start_recovery(recovery, timeout_s, finish_ballot)
+        self._host.call_after_sync(announce_start)  # An immediate result is queued before it.
         if self._log.is_restoring:
             self._check_sessions()
 
@@ -215,6 +238,8 @@ class Recoverer:
         self,
         operator: Operator,
         request: commands.CommandRequest,
+        clouds: CloudRegistry | None,
+        pages_hash: bytes,
         reader: LogReader,
         key_set: KeySet,
         has_full_quorum: bool,
@@ -223,7 +248,7 @@ class Recoverer:
         if not reader.needs_new_version:
             change = build_command_change(state, self._anchor, operator, request, now_s)
             return encode_change(state, change, now_s)
-        command = request.command
+        command, pending = request.command, PendingReports(pages_hash, state.next_fleet.sensor_count)
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
         gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
         list_index, listed = self._select_revocations(key_set, self._revocations.values(), gateway_count)
@@ -242,7 +267,7 @@ class Recoverer:
         version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
         topology, version = change.parts["topology"], version_parts["version"]
         assert isinstance(topology, Topology) and isinstance(version, Version)
-        topology = adopt_cloud_registry(topology, self._anchor, self._last_restore.clouds)
+        topology = adopt_cloud_registry(topology, self._anchor, clouds)
         topology = self._adopt_key_set(topology, key_set)
         self._require_current_keys(topology)
         parts = {
@@ -252,6 +277,8 @@ class Recoverer:
             **build_recovered_releases(state, version.number),
         }
         parts |= build_resumed_cohort_parts(state, self.cohort_positions) | {"topology": topology}
+        if pages_hash or reader.has_part(PENDING_REPORTS_PART):
+            parts[PENDING_REPORTS_PART] = pending
         return encode_change(state, replace(change, parts=parts), now_s)
 
     def _require_current_keys(self, topology: Topology) -> None:

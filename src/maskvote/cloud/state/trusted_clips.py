@@ -100,8 +100,10 @@ def restore_trusted_clips(state: ClusterState, data: bytes, retired_part: bytes)
         raise InputError("trusted lacks a shared clip of each label")
     retired, exposed = decode_fingerprints(retired_part, RETIRED_PART), list_exposed_fingerprints(state)
     exposed = np.concatenate([exposed, retired[~mark_known(retired, exposed)]])
-    is_shared |= _mark_exposed(state, compute_fingerprints(saved), exposed)
-    return _encode_parts(LabelledClips(saved.features, saved.labels, is_shared), exposed)
+    is_exposed = _mark_exposed(state, compute_fingerprints(saved), exposed)
+    if (is_exposed & ~is_shared).any():  # Otherwise the clips keep their encoding, and so their hash.
+        saved = LabelledClips(saved.features, saved.labels, is_shared | is_exposed)
+    return _encode_parts(saved, exposed)
 
 
 def get_shared_clip_groups(state: ClusterState) -> list[bytes]:

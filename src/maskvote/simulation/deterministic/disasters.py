@@ -55,8 +55,11 @@ class Disasters:
         )
         clouds = CloudRegistry(key_set=topology.key_set, nodes=(first, second, third))
         command = commands.RecordRecovery(
-            self._cluster.log.records[backup.snapshot.head.index].version_number, clouds
+            self._cluster.log.records[backup.log.snapshot.head.index].version_number, clouds
         )
         self.operator.submit_command(
-            command, backup=backup, max_attempt_count=self._random.choice(ATTEMPT_COUNTS)
+            command,
+            backup=backup.log,
+            pages=backup.pages,
+            max_attempt_count=self._random.choice(ATTEMPT_COUNTS),
         )

@@ -317,6 +317,17 @@ class FaultInjector:
             if transport is not None and self._random.random() < 0.6:
                 transport.disconnect(peer)
 
+    def reset_cloud_links(self, machine: Machine[Any]) -> None:
+        """End its sessions with the other cloud nodes, and keep new ones from opening for a while."""
+        if self._is_healed or (transport := self._cluster.backhaul.transports.get(machine.name)) is None:
+            return
+        self.counts["reset_cloud_links"] += 1
+        self.on_fault("reset_cloud_links", machine.name)
+        peers = [cloud for cloud in self._cluster.clouds if cloud is not machine]
+        for peer in peers:
+            transport.disconnect(peer.name)
+        self._cut_links(machine, peers, self._draw_duration_s())
+
     def slow_links(self, machine: Machine[Any]) -> None:
         delays_s = self._cluster.backhaul.extra_delays_s
 

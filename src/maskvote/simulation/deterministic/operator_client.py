@@ -2,8 +2,8 @@
 
 import math
 from collections import Counter
-from dataclasses import dataclass
-from functools import partial
+from dataclasses import dataclass, replace
+from functools import partial, reduce
 
 from maskvote.cloud.commands.apply import (
     PreparedCommand,
@@ -13,6 +13,7 @@ from maskvote.cloud.commands.apply import (
     get_operations,
 )
 from maskvote.cloud.node import CloudNode, NotLeaderError
+from maskvote.cloud.reports.backup_pages import extend_pages_hash
 from maskvote.cloud.state.commands import Command, CommandRequest, DispatchCommand, RevokeGateways
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.storage import DamagedEntryError
@@ -36,6 +37,7 @@ class PendingCommand:
     backup: VerifiedBackup | None
     max_attempt_count: float
     attempt_count: int = 0
+    pages: tuple[bytes, ...] = ()  # of `backup`
 
     @property
     def is_recovery(self) -> bool:
@@ -72,14 +74,15 @@ class OperatorClient:
         is_immediate: bool = False,
         backup: VerifiedBackup | None = None,
         max_attempt_count: float = math.inf,
+        pages: tuple[bytes, ...] = (),
     ) -> None:
         request = CommandRequest(f"command-{next(self._cluster.command_numbers)}", command, "", is_immediate)
-        self.history.append(PendingCommand(request, backup, max_attempt_count))
+        self.history.append(PendingCommand(request, backup, max_attempt_count, pages=pages))
         self._enqueue_command(self.history[-1])
 
     def repeat_command(self, earlier: PendingCommand) -> None:
         self.counts["commands_repeated"] += 1
-        self._enqueue_command(PendingCommand(earlier.request, earlier.backup, math.inf, attempt_count=1))
+        self._enqueue_command(replace(earlier, max_attempt_count=math.inf, attempt_count=1))
 
     def _enqueue_command(self, command: PendingCommand) -> None:
         for sink in self._cluster.event_sinks:
@@ -143,8 +146,16 @@ class OperatorClient:
                 signed = self._cluster.authority.issue_incarnation(result.required, age_s)
                 node.host.clock.call_later(0, partial(self._request_recovery, node, command, signed))
 
+        node.report_restorer.stage_pages(b"", command.pages)
+        pages_hash = reduce(extend_pages_hash, command.pages, b"")
         node.recoverer.submit_request(
-            FIRST_OPERATOR, command.request, command.backup, RECOVERY_TIMEOUT_S, handle_result, incarnation
+            FIRST_OPERATOR,
+            command.request,
+            command.backup,
+            RECOVERY_TIMEOUT_S,
+            handle_result,
+            incarnation,
+            pages_hash,
         )
 
     def _handle_result(self, command: PendingCommand, result: int | Exception) -> None:

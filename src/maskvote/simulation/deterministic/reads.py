@@ -5,9 +5,10 @@ from functools import partial
 
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.state.version_archive import find_archived_version
-from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
+from maskvote.consensus.backup import decode_snapshot
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError
+from maskvote.simulation.deterministic.backups import BackupTaker, SimulatedBackup
 from maskvote.simulation.deterministic.checker import ViolationError, require
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.machine import Machine
@@ -16,11 +17,12 @@ READ_TIMEOUT_S = 2.0
 
 
 class Reader:
-    """Each read that passes its barrier also adds to `backups`."""
+    """Each read that passes its barrier also takes a backup of the log, and starts one with the reports."""
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster, self._log = cluster, cluster.log
-        self.backups: list[VerifiedBackup] = []
+        self.taker = BackupTaker(cluster)
+        self.backups = self.taker.backups
         self.counts: Counter[str] = Counter()
 
     def start_read(self, cloud: Machine[CloudNode]) -> None:
@@ -41,7 +43,9 @@ class Reader:
         )
         self.check_records(node)
         try:
-            self.backups.append(decode_snapshot(b"".join(node.log.export_snapshot())))
+            log = decode_snapshot(b"".join(node.log.export_snapshot()))
+            self.backups.append(SimulatedBackup(log))
+            self.taker.start_backup(node)
         except DamagedEntryError:
             self.counts["backups_refused"] += 1
         except InputError as error:

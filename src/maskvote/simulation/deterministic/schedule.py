@@ -35,6 +35,7 @@ RETAINED_ENTRY_COUNTS = (2, 5, RETAINED_ENTRY_COUNT)
 MAX_WORKER_DELAY_S = 1.5
 MAX_CLOCK_DRIFT = 0.01
 REVIEW_STEP_COUNT = 4
+COPY_INTERRUPTION_PROBABILITY = 0.7
 
 
 def run_schedule(
@@ -126,6 +127,7 @@ class Schedule:
         self._field = FieldActivity(cluster, self._actions.operator)
         self._dispatch = DispatchActivity(cluster)
         self._event_counts: Counter[str] = Counter()
+        self._lost_disks: set[str] = set()  # the cloud nodes whose copy of the reports has yet to start
         cluster.event_sinks.append(self._record_event)
 
     def run_phases(self) -> Counter[str]:
@@ -153,6 +155,7 @@ class Schedule:
         self._actions.operator.submit_command(commands.Resume())
         cluster.wait_until(self._find_pending_command, CONVERGENCE_TIMEOUT_S)
         self._injector.heal_lasting_faults()
+        cluster.wait_until(self._reader.taker.find_blocker, CONVERGENCE_TIMEOUT_S)
         self._actions.assign_unserved_districts()
         self._actions.revoke_absent_sensors()
         cluster.wait_until(self._find_pending_command, CONVERGENCE_TIMEOUT_S)
@@ -185,12 +188,25 @@ class Schedule:
             and (node := self.cluster.clouds[CLOUD_NAMES.index(name)].node)
         ):
             node.log.retained_entry_count = self._retained_count
+        if kind == "reports_catching_up" and name in self._lost_disks:
+            self._lost_disks.remove(name)
+            self.cluster.scheduler.call_later(0, partial(self._interrupt_copy, name))
+        elif kind == "disk_restored" and name in CLOUD_NAMES:
+            self._lost_disks.add(name)
         if self._write_trace is not None and kind != "nonce_used":
             values = (
                 f"{key}={value.hex()[:8] if isinstance(value, bytes) else value!r}"
                 for key, value in fields.items()
             )
             self._write_trace(f"{self.cluster.scheduler.now_s:8.4f} {name:12} {kind} {' '.join(values)}")
+
+    def _interrupt_copy(self, name: str) -> None:
+        """Ask a node that copies the reports for a backup, and mostly reset its links to its peers."""
+        cloud = self.cluster.clouds[CLOUD_NAMES.index(name)]
+        if cloud.node is not None and cloud.is_running:
+            self._reader.taker.start_backup(cloud.node)
+            if self._random.random() < COPY_INTERRUPTION_PROBABILITY:
+                self._injector.reset_cloud_links(cloud)
 
     def _schedule_faults(self) -> None:
         """A schedule uses a random subset of the fault kinds, so that it repeats some of them often."""
@@ -234,6 +250,7 @@ class Schedule:
         counts = (
             self._injector.counts
             + self._reader.counts
+            + self._reader.taker.counts
             + self._actions.operator.counts
             + self._disasters.operator.counts
             + self._dispatch.operator.counts

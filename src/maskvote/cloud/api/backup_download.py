@@ -1,0 +1,54 @@
+"""Writes a cloud node's backup to a file, and verifies it on the way."""
+
+import shutil
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+from maskvote.cloud.api.backup_reader import BackupReader
+from maskvote.cloud.api.client import ApiClient, Request
+from maskvote.consensus.backup import decode_snapshot
+from maskvote.errors import InputError
+
+
+class Download(NamedTuple):
+    """`lost_indexes` are the log entries that were damaged on every reachable cloud node."""
+
+    version: int
+    size_bytes: int
+    lost_indexes: list[int]
+
+
+def download_backup(client: ApiClient, file: BinaryIO, path: Path) -> Download:
+    """Each attempt starts again, so a pipe or device gets the backup through a temporary file."""
+    if path.exists() and not path.is_file():
+        with tempfile.TemporaryFile() as temporary:
+            download = _download_to_file(client, temporary, Path(tempfile.gettempdir()))
+            temporary.seek(0)
+            shutil.copyfileobj(temporary, file)
+            return download
+    return _download_to_file(client, file, path)
+
+
+def _download_to_file(client: ApiClient, file: BinaryIO, path: Path) -> Download:
+    readers: list[BackupReader] = []
+
+    def write_reply(pieces: Iterator[bytes]) -> None:
+        readers[:] = [reader := BackupReader("the cloud node's reply")]
+        for piece in pieces:
+            try:
+                if not reader.size_bytes:
+                    file.seek(0)
+                    file.truncate()
+                file.write(piece)
+            except OSError as error:  # The client would take it for a failure of the node.
+                raise InputError(f"{path}: cannot write the file: {error.strerror or error}") from error
+            reader.add_data(piece)
+
+    client.select_node()
+    client.send_request(Request("GET", "/v1/backup", read_reply=write_reply))
+    backup = readers[0].finish_backup()
+    verified = decode_snapshot(backup.log)
+    lost = sorted(verified.snapshot.hashes.keys() - {entry.index for entry in verified.entries})
+    return Download(backup.version, readers[0].size_bytes, lost)
