@@ -8,7 +8,10 @@ from scipy.signal import resample_poly
 from maskvote.errors import InputError
 from maskvote.recordings.audio import load_clip_features
 from maskvote.simulation.recorded_fleet import load_fleet_data, read_recorded_fleet
+from maskvote.simulation.run_plan import plan_training_run
+from maskvote.simulation.scenario_file import read_scenario, resolve_scenario
 from tests.recordings.clip_files import HEADER, write_clip, write_manifest
+from tests.simulation.scenario_runs import write_scenario
 
 ROWS = [
     ("a.wav", "s1", "d10", "leak", "train"),
@@ -158,3 +161,11 @@ def test_the_same_spelling_of_a_repeated_clip_is_kept_in_any_row_order(tmp_path)
     fleets = [read_without_clips(tmp_path, order) for order in (rows, rows[::-1])]
     names = [[fleet.manifest.paths[row].name for row in fleet.train_rows] for fleet in fleets]
     assert names[0] == names[1]
+
+
+def test_fleet_without_a_labelled_train_row_plans_only_review_rounds(tmp_path):
+    rows = [(*row[:3], "" if row[4] == "train" else row[3], row[4]) for row in ROWS]
+    recordings = read_recorded_fleet(write_manifest(tmp_path, rows), 1)
+    scenario = resolve_scenario(read_scenario(write_scenario(tmp_path), 1), recordings.district_sizes)
+    settings = plan_training_run(scenario, "scenario", recordings).parameters.settings
+    assert (settings.review_round_count, settings.min_vote_clip_count) == (settings.round_count, 1)

@@ -80,12 +80,15 @@ def _plan_recorded_run(scenario: Scenario, source: str, recordings: recorded_fle
             f"{source}: signals.recordings_sha256 = {signals.recordings_sha256!r}: {signals.recordings} or "
             "its clips have changed; remove the key to train on them as they are now"
         )
-    median_count = int(np.median([len(labels) for labels in fleet.list_train_labels() if len(labels)]))
+    # Without any label, all rounds are review rounds, in which a sensor votes with its unlabelled clips.
+    has_labels = bool(fleet.label_counts.any())
+    clip_counts = fleet.label_counts.sum(axis=1) if has_labels else fleet.unlabelled_counts
+    median_count = int(np.median(clip_counts[clip_counts > 0]))
     if model.min_vote_clips is None and median_count < DEFAULT_MIN_VOTE_CLIP_COUNT:
         model = structs.replace(model, min_vote_clips=median_count)
         notes.append(
-            f"Most sensors have fewer than the {DEFAULT_MIN_VOTE_CLIP_COUNT} labelled clips that a deployed "
-            f"sensor needs to vote: using model.min_vote_clips = {median_count}."
+            f"Most sensors have fewer than the {DEFAULT_MIN_VOTE_CLIP_COUNT} {'labelled ' * has_labels}"
+            f"clips that a deployed sensor needs to vote: using model.min_vote_clips = {median_count}."
         )
     scenario = structs.replace(
         scenario, model=model, signals=structs.replace(signals, recordings_sha256=digest)

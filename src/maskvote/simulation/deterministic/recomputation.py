@@ -5,10 +5,8 @@ from itertools import product
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from maskvote.aggregation.rounds import LearningState
-from maskvote.cloud.state.review_state import adopt_round_counts
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.log_messages import Entry
@@ -38,18 +36,13 @@ def compare_round(
         msgspec.msgpack.decode(part, type=LearningState)
         for part in (log.get_part("learning"), log.get_part("learning", entry))
     )
-    committed = CommittedRound(entry.index, record.version, record.round, registry, previous)
+    parameters = msgspec.msgpack.decode(log.get_part("parameters", entry), type=ClusterParameters)
+    adopted = None if parameters == registry.parameters else parameters
+    committed = CommittedRound(entry.index, record.version, record.round, registry, previous, adopted)
     states = (
         recompute_round(committed, previous, dict(zip(senders.tolist(), votes, strict=True)), {})
         for votes in product(*map(sorted, choices))
     )
-    # The entry may also adopt other round counts, and with them a teacher.
-    parameters = msgspec.msgpack.decode(log.get_part("parameters", entry), type=ClusterParameters)
-    if parameters != registry.parameters and not actual.is_finished:
-        states = (
-            adopt_round_counts(parameters.settings, previous, replace(state, is_finished=False))
-            for state in states
-        )
     expected = actual.optimizer, record.version.publication
     is_equal = any((state.optimizer, state.publication) == expected for state in states)
     # The audit corrects a wrong tally, but a gateway of a schedule sends one only in those districts.

@@ -38,6 +38,7 @@ class NodeRecorder:
         self._cloud: CloudNode | None = None
         self._start_index = 0  # A kill may have preceded the checkpoint of the last round before it.
         self._unwritten_parts: dict[int, bytes] = {}  # by entry index
+        self._parameters_hash = b""  # as of the last StateCheckpoint, or of the node's start
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
         """Record what the disk holds: a kill between a sync and its events loses those events."""
@@ -57,6 +58,9 @@ class NodeRecorder:
                 self.writer.append_record(VotesUncounted(time.time(), votes))
             return
         self._cloud = node
+        self._parameters_hash = (
+            node.log.get_part_hash("parameters") if node.log.has_part("parameters") else b""
+        )
         self._start_index = index = node.log.commit_index
         self.writer.append_record(DiskContents(time.time(), index, [], compute_arithmetic_fingerprint()))
         node.host.record_event("entry_committed", index=index, record=node.log.get_record(index))
@@ -81,12 +85,17 @@ class NodeRecorder:
         if self._cloud is None or self._cloud.log.commit_index != index:
             return
         log, entry = self._cloud.log, self._cloud.state.get_record(index)
-        if entry is not None and entry.round is None and (entry.version or entry.command):
+        if entry is None:
+            return
+        is_command = entry.round is None and bool(entry.version or entry.command)
+        # A round's entry adopts the parameters that an earlier command has configured.
+        if is_command or (entry.round and log.get_part_hash("parameters") != self._parameters_hash):
+            self._parameters_hash = log.get_part_hash("parameters")
             parts = {name: log.get_part(name) for name in CHECKPOINT_PARTS}
             self.writer.append_record(
                 StateCheckpoint(time.time(), index, log.get_record(index) or b"", parts)
             )
-        elif entry is not None and (entry.round is not None or self._start_index == index):
+        if not is_command and (entry.round is not None or self._start_index == index):
             self._unwritten_parts[index] = log.get_part("learning")
             delay_s = CHECKPOINT_DELAY_PER_GATEWAY_S * len(self._cloud.state.topology.gateways)
             delay_s += LEADER_CHECKPOINT_EXTRA_DELAY_S * log.is_leader

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from maskvote.aggregation import rounds
+from maskvote.cloud.state.review_state import adopt_round_counts
 from maskvote.errors import InputError
 from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.bitmaps import decode_bitmap
@@ -26,6 +27,7 @@ from maskvote.simulation.history.loading import (
 )
 from maskvote.simulation.history.round_checks import CommittedRound
 from maskvote.simulation.round_runner import RoundVotes, run_passes, split_statistics
+from maskvote.training.optimizer import is_schedule_finished
 from maskvote.training.vote import decode_votes
 
 MAX_WORKER_COUNT = 16
@@ -205,4 +207,9 @@ def recompute_round(
     passes = run_passes(settings, plan, votes, first_votes, apply_forgery)
     is_requested = is_statistic_requested(settings, state.publication.step)
     statistics = split_statistics(votes, passes.voters) if is_requested else {}
-    return rounds.complete_round(settings, state, *passes, statistics)[0]
+    result = rounds.complete_round(settings, state, *passes, statistics)[0]
+    if committed.adopted_parameters is None:
+        return result
+    adopted = committed.adopted_parameters.settings
+    result = msgspec.structs.replace(result, is_finished=is_schedule_finished(adopted, result.optimizer))
+    return result if result.is_finished else adopt_round_counts(adopted, state, result)

@@ -71,13 +71,17 @@ def _advance_registry(registry: Registry, version: Version, record: RoundRecord)
 
 @dataclass(frozen=True)
 class CommittedRound:
-    """`learning` is the state before the round, if the genesis or an operator command has set it."""
+    """`learning` is the state before the round, if the genesis or an operator command has set it.
+
+    `adopted_parameters` are those of `version`, if they differ from the registry's.
+    """
 
     index: int
     version: Version
     record: RoundRecord
     registry: Registry
     learning: rounds.LearningState | None
+    adopted_parameters: ClusterParameters | None = None
 
 
 def _decode_checkpoint(
@@ -99,15 +103,22 @@ def list_committed_rounds(history: History) -> list[CommittedRound]:
     }
     committed, registry, learning = [], None, None
     for index, entry in history.entries.items():
+        checkpoint = _decode_checkpoint(*checkpoints[index]) if index in checkpoints else None
         if entry.round is not None and entry.version is not None:
             if registry is None:
                 raise InputError(
                     f"{history.directory}: no cloud node's file has a checkpoint before index {index}"
                 )
-            committed.append(CommittedRound(index, entry.version, entry.round, registry, learning))
-            registry, learning = _advance_registry(registry, entry.version, entry.round), None
-        if index in checkpoints:
-            registry, learning = _decode_checkpoint(*checkpoints[index])
+            parameters = checkpoint[0].parameters if checkpoint else registry.parameters
+            adopted = None if parameters == registry.parameters else parameters
+            committed.append(CommittedRound(index, entry.version, entry.round, registry, learning, adopted))
+            # The learning state after a round is recomputed, and never taken from a checkpoint unverified.
+            registry = (
+                checkpoint[0] if checkpoint else _advance_registry(registry, entry.version, entry.round)
+            )
+            learning = None
+        elif checkpoint:
+            registry, learning = checkpoint
     return committed
 
 
