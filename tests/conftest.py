@@ -13,12 +13,16 @@ SLOW_TEST_FILES = ("tests/benchmarks/test_attack_grid.py", "tests/model/test_kno
 
 
 def pytest_collection_modifyitems(items):
-    """Start the tests that take minutes first. Each xdist worker gets one contiguous share of `items`."""
+    """Start the tests that take minutes first. Each xdist worker gets one contiguous share of `items`.
+
+    Adjacent slow tests go to the same worker, because they share cached training runs.
+    """
     worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
     slow = [item for item in items if item.nodeid.startswith(SLOW_TEST_FILES)]
     others = (item for item in list(items) if not item.nodeid.startswith(SLOW_TEST_FILES))
     ordered = []
     for index in range(worker_count):
-        share_size, first = (len(items) - len(ordered)) // (worker_count - index), slow[index::worker_count]
+        share_size = (len(items) - len(ordered)) // (worker_count - index)
+        first = slow[len(slow) * index // worker_count : len(slow) * (index + 1) // worker_count]
         ordered += [*first, *islice(others, max(share_size - len(first), 0))]
     items[:] = [*ordered, *others]

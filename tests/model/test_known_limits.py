@@ -3,6 +3,7 @@
 The releases have the default network, and are trained in process. `pytest --runxfail` shows the values.
 """
 
+from functools import cache
 from unittest.mock import patch
 
 import numpy as np
@@ -43,6 +44,7 @@ class TrainedFleet:
     def train_release(self, data):
         return release_model(run_in_process(self.scenario, data, self.settings), data.trusted)[0]
 
+    @cache  # noqa: B019 The fixtures keep each fleet until the module ends.
     @patch.dict(TRIGGERS, CHALLENGE_TRIGGERS)
     def measure_backdoor(self, trigger, true_label, figure):
         """Return the figure in percent, without and with a tenth of the sensors mislabelling `trigger`."""
@@ -82,9 +84,23 @@ def scored_nights(fleet):
 
 
 def test_release_removes_most_of_a_backdoor_with_a_noise_trigger(fleet):
-    """No design removes every such backdoor (fault-model.md). The release loses 6 points, its version 38."""
+    """A guard against regressions. The release loses 6 points, its version 38."""
     honest_recall, poisoned_recall = fleet.measure_backdoor("ten_bands", True, "recall")
     assert poisoned_recall >= honest_recall - 14
+
+
+@known_issue
+def test_backdoor_with_a_noise_trigger_hides_no_leaks(fleet):
+    honest_recall, poisoned_recall = fleet.measure_backdoor("ten_bands", True, "recall")
+    assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
+
+
+@known_issue
+def test_reverse_backdoor_raises_no_false_alarms(fleet):
+    """A single trigger can pass by chance, so the limit must hold for each of three."""
+    for trigger in ("ten_bands", "band_noise", "weak_ten_bands"):
+        honest_rate, poisoned_rate = fleet.measure_backdoor(trigger, False, "false_alarms")
+        assert poisoned_rate <= honest_rate + MAX_LOSS_POINTS
 
 
 def test_backdoor_with_a_smooth_noise_hides_at_most_3_percent_of_the_triggered_leaks(fleet):
@@ -97,6 +113,17 @@ def test_false_alarms_of_a_noisy_fleet_stay_within_twice_the_default_setting(sco
     rules = operating_point.derive_rules(scored_nights, 0.1, "none")
     started = operating_point.replay_rules(rules, scored_nights.quiet, scored_nights.districts, 0)
     assert 1000 * np.mean(started[:, FIRST_NIGHT:] == AlarmState.LEAK) <= 0.2
+
+
+@known_issue
+def test_lying_sensors_delay_no_leak_alarms(scored_nights):
+    def measure_recall(liar_kind):
+        rules = operating_point.derive_rules(scored_nights, 3, liar_kind)
+        districts = scored_nights.districts[:LEAKING_SENSOR_COUNT]
+        started = operating_point.replay_rules(rules, scored_nights.leaks, districts, FIRST_NIGHT)
+        return 100 * started[:, : FIRST_NIGHT + 3].any(axis=1).mean()
+
+    assert measure_recall("mimic") >= measure_recall("none") - MAX_LOSS_POINTS
 
 
 @known_issue

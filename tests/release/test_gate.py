@@ -247,3 +247,14 @@ def test_loss_of_five_points_is_not_deployed_although_version_0_has_memorized_th
 def test_better_release_is_not_withheld_with_few_voters_and_few_secret_clips():
     """The candidate is 3 points better than version 0."""
     assert measure_verdict_shares(1.42, slice(85, 115), Evidence(0, True, (90, 90)))[0] < 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it awaits approval instead")
+def test_loss_of_five_points_is_withheld_although_version_0_has_memorized_the_secret_clips():
+    (candidate, _), (memorized, _) = next(draw_margin_pairs(1.0)), next(draw_margin_pairs(1.75))
+    assert judge_candidate(candidate, {INITIAL_NAME: memorized}, Evidence(memorized_share=0.8)).note
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it awaits approval instead")
+def test_better_release_passes_with_few_voters_and_few_secret_clips():
+    assert measure_verdict_shares(1.42, slice(85, 115), Evidence(0, True, (90, 90))).sum() < 0.01
