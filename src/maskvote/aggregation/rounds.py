@@ -26,6 +26,7 @@ from maskvote.aggregation.rule import (
     RoundPlan,
     Voters,
 )
+from maskvote.aggregation.threshold_median import combine_statistics
 from maskvote.model.clips import LabelledClips, subsample_clips
 from maskvote.model.settings import Rule, TrainingSettings
 from maskvote.release.gate import measure_accuracy
@@ -104,10 +105,14 @@ def complete_round(
     optimizer = apply_posterior(settings, state.optimizer, posterior, trusted, vote_count)
     if optimizer.teacher is None:
         optimizer = msgspec.structs.replace(optimizer, risk_sum=optimizer.risk_sum + result.majority_risk)
-    offset = update_threshold_offset(
-        optimizer.threshold_offset, statistics or {}, result.majority_risk, len(trusted)
+    context = first_pass.plan.context
+    median = combine_statistics(
+        RuleConfig(), context.cohort.plan, context.sensor_cells, voters, statistics or {}
     )
-    optimizer = msgspec.structs.replace(optimizer, threshold_offset=offset)
+    if median is not None:
+        risk = max(median.risk, result.majority_risk)
+        offset = update_threshold_offset(optimizer.threshold_offset, median.value, risk, len(trusted))
+        optimizer = msgspec.structs.replace(optimizer, threshold_offset=offset)
     publication = create_publication(settings, optimizer, trusted)
     diagnostics = RoundDiagnostics(
         measure_accuracy(settings, publication, trusted),

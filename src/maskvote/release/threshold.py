@@ -4,10 +4,7 @@ Crews record loud leaks, so the threshold that fits the trusted clips misses fai
 also lack most interfering sounds, and the model has memorized them, so in a noisy fleet it is too low.
 """
 
-from collections.abc import Mapping
-
 import numpy as np
-from numpy.typing import NDArray
 
 from maskvote.model.evaluation import Flags, Scores, select_threshold
 from maskvote.model.mask import Publication, get_kept_shares
@@ -16,12 +13,12 @@ from maskvote.model.settings import TrainingSettings
 
 MAX_CLIP_COUNT, MIN_CLIP_COUNT, SITE_QUANTILE = 32, 4, 0.9
 MAX_STATISTIC = 64.0  # in logits
-MIN_STATISTIC_COUNT = 5
 GAP_SHARE = 0.6  # The offset in logits is GAP_SHARE * the median statistic + a clearance.
 # The clearance is interpolated between these trusted clip counts. A model from few clips separates the
 # classes less, so its faint leaks score just above the background.
 CLEARANCE_CLIP_COUNTS, CLEARANCES = (60, 240), (0.1, 0.55)
 UPDATE_RATE = 0.5
+MAX_OFFSET = 3.0  # in logits, so that a schedule's last rounds undo any earlier offset
 LAST_ROUND_COUNT, ROUND_INTERVAL = 5, 20
 MAX_TRUSTED_FALSE_POSITIVE_RATE = 0.05  # No statistics can lower the threshold beyond it.
 # Unlabelled leaks can raise the statistics without bound, so the threshold rises by at most MAX_RISE logits,
@@ -52,30 +49,11 @@ def compute_threshold_statistic(
     return float(np.float16(np.clip(margin, -MAX_STATISTIC, MAX_STATISTIC)))
 
 
-def combine_statistics(statistics: Mapping[int, NDArray[np.float16]]) -> float | None:
-    """Return the weighted median of the voters' `statistics`, by district, or None if too few are finite.
-
-    No district weighs more than the third largest, since two gateways may forge all numbers of theirs.
-    """
-    parts = sorted((values[np.isfinite(values)] for _, values in sorted(statistics.items())), key=len)
-    counts = np.array([len(values) for values in parts if len(values)])
-    if counts.sum() < MIN_STATISTIC_COUNT:
-        return None
-    weights = np.repeat(np.minimum(1, counts[-3:][0] / counts), counts)
-    return float(
-        np.quantile(np.concatenate(parts, dtype=np.float64), 0.5, weights=weights, method="inverted_cdf")
-    )
-
-
-def update_threshold_offset(
-    offset: float, statistics: Mapping[int, NDArray[np.float16]], majority_risk: float, trusted_count: int
-) -> float:
-    """Return the offset after a round. A round that attackers could dominate leaves it."""
-    if (median := combine_statistics(statistics)) is None:
-        return offset
+def update_threshold_offset(offset: float, median: float, risk: float, trusted_count: int) -> float:
+    """Return the offset after a round with this `median` statistic. A round with a `risk` of 1 leaves it."""
     clearance = float(np.interp(trusted_count, CLEARANCE_CLIP_COUNTS, CLEARANCES))
-    target = GAP_SHARE * float(np.clip(median, -MAX_STATISTIC, MAX_STATISTIC)) + clearance
-    return offset + UPDATE_RATE * (1 - majority_risk) * (target - offset)
+    offset, target = np.clip([offset, GAP_SHARE * median + clearance], -MAX_OFFSET, MAX_OFFSET).tolist()
+    return float(offset + UPDATE_RATE * (1 - risk) * (target - offset))
 
 
 def select_fleet_threshold(scores: Scores, labels: Flags, offset: float) -> float:

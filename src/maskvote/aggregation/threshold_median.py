@@ -1,0 +1,113 @@
+"""The median of a round's threshold statistics, bounded against liars (journal/threshold.md).
+
+Each statistic weighs as many sensors as its vote stands for, so attackers gain nothing in small districts,
+which the cohort oversamples. The gateways of the largest districts could own that median. So it is clipped
+to limits that the other districts set. Each limit widens as far as tampered sensors could own those.
+"""
+
+from bisect import bisect_left
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.rule import Voters
+from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT, CohortPlan, Indexes, count_cell_sensors
+
+Weights = NDArray[np.float64]
+
+MIN_STATISTIC_COUNT = 5
+LYING_DISTRICT_COUNT = 2
+# The risk rises from 0 to 1 between these shares of the weight that attackers could have, which include this
+# many standard deviations of their number among the invited sensors.
+RISKY_SHARES, DEVIATION_COUNT = (0.4, 0.5), 2
+MIN_LIMIT_LEVEL = 0.6  # The limits are no nearer to the median, so that they seldom clip an honest one.
+# Attackers can move a limit to these quantiles of the honest values. A high threshold costs up to 7 points,
+# and a low one under 2, because the trusted clips' false positives bound it.
+LOWEST_FORGED_LEVEL, HIGHEST_FORGED_LEVEL = 0.2, 0.65
+
+
+class Median(NamedTuple):
+    """`risk`, from 0 to 1, is how far tampered sensors could have had most of the weight."""
+
+    value: float
+    risk: float
+
+
+def _bound_attacker_weight(costs: Weights, gains: Weights, budget: float) -> float:
+    """Return the largest sum of `gains` whose `costs` sum to `budget`. An element can count in part."""
+    order = np.argsort(-gains / costs, kind="stable")
+    return float(np.interp(budget, np.append(0, costs[order].cumsum()), np.append(0, gains[order].cumsum())))
+
+
+def _find_upper_limit(
+    values: Weights, weights: Weights, districts: Indexes, removed_count: int, level: float
+) -> float:
+    """Return the lowest `level` quantile of the ascending `values` without any `removed_count` districts.
+
+    Lying districts cannot raise it, because one choice removes them. There is no limit from `level` 1 on.
+    """
+    if level >= 1:
+        return np.inf
+    required = level * np.bincount(districts, weights)
+
+    def is_reached(index: int) -> bool:
+        surpluses = np.bincount(districts[: index + 1], weights[: index + 1], len(required)) - required
+        return bool(np.sort(surpluses)[removed_count:].sum() >= 0)
+
+    return float(values[bisect_left(range(len(values) - 1), True, key=is_reached)])
+
+
+def _compute_limit_level(attacker_share: float, forged_level: float) -> float:
+    """Return the level whose quantile attackers can lower only to the honest values' `forged_level`."""
+    return max(MIN_LIMIT_LEVEL, attacker_share + (1 - attacker_share) * forged_level)
+
+
+def combine_statistics(
+    config: RuleConfig,
+    plan: CohortPlan,
+    sensor_cells: Indexes,
+    voters: Voters,
+    statistics: Mapping[int, NDArray[np.float16]],
+) -> Median | None:
+    """`statistics` has the values of the `voters`, by district. Return None if too few are finite."""
+    if sum(np.count_nonzero(np.isfinite(part)) for part in statistics.values()) < MIN_STATISTIC_COUNT:
+        return None
+    values = np.concatenate([statistics[district] for district in sorted(statistics)], dtype=np.float64)
+    sensors = np.concatenate([voters[district] for district in sorted(statistics)])
+    order = np.argsort(values, kind="stable")
+    order = order[np.isfinite(values[order])]
+    values, cell_indexes, all_cells = values[order], sensor_cells[sensors[order]], plan.get_cells()
+    cells, cell_sizes = all_cells[cell_indexes], count_cell_sensors(sensor_cells, len(all_cells))
+    weights = RING_SIZE / (cells["rate"].astype(np.float64) * cells["vote_limit"])
+    median = float(np.quantile(values, 0.5, weights=weights, method="inverted_cdf"))
+
+    # An attacker can choose in which rounds of its invitation it votes.
+    attacker_count = config.max_attacker_share * int(cell_sizes.sum())
+    attacker_weight = attacker_count * float((cells["length"] / cells["vote_limit"]).max())
+    share = min(1.0, attacker_weight / weights.sum())
+    deviation = np.sqrt(share * (1 - share) * (weights @ (weights - 1).clip(0))) / weights.sum()
+    risk = float(np.interp(share + DEVIATION_COUNT * deviation, RISKY_SHARES, (0, 1)))
+
+    # For the limits, a district weighs its size whatever its turnout, up to the largest that is not removed.
+    present, districts = np.unique(cell_indexes // STRATUM_COUNT, return_inverse=True)
+    sizes = cell_sizes.reshape(-1, STRATUM_COUNT).sum(axis=1)[present].astype(np.float64)
+    removed_count = min(LYING_DISTRICT_COUNT, (len(present) - 1) // 2)
+    cap = np.sort(sizes)[-1 - removed_count]
+    masses = np.minimum(sizes, cap)
+    capped = weights * (masses / np.bincount(districts, weights))[districts]
+    # The upper limit assumes that attackers vote as often as other sensors. The lower one assumes nothing.
+    upper_share, lower_share = (
+        max(weight, removed_count * cap) / (masses.sum() - removed_count * cap)
+        for weight in (
+            _bound_attacker_weight(sizes, masses, attacker_count),
+            _bound_attacker_weight(weights, capped, attacker_weight),
+        )
+    )
+    upper_level = _compute_limit_level(upper_share, LOWEST_FORGED_LEVEL)
+    lower_level = _compute_limit_level(lower_share, 1 - HIGHEST_FORGED_LEVEL)
+    upper = _find_upper_limit(values, capped, districts, removed_count, upper_level)
+    lower = -_find_upper_limit(-values[::-1], capped[::-1], districts[::-1], removed_count, lower_level)
+    return Median(min(max(median, lower), upper), risk)

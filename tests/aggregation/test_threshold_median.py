@@ -1,0 +1,174 @@
+"""Liars against the threshold's median, on real cohorts. Honest statistics are standard normal."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from benchmarks.attacks.cases import build_scenario
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.threshold_median import combine_statistics
+from maskvote.training.cohort import (
+    STRATUM_COUNT,
+    CohortIndex,
+    advance_cohort,
+    build_cohort,
+)
+from maskvote.training.cohort_allocation import allocate_shares
+
+ROUND_COUNT, LIE = 20, 64.0
+UNEVEN_SIZES, EQUAL_SIZES = (170, 170, *[10] * 6), (40,) * 8
+# By name: the district sizes, and the cohort size
+LAYOUTS = {
+    "full size": (tuple(build_scenario("none+full_size", 1).get_district_sizes()), 1500),
+    "spread": ((400, 300, 40, *[20] * 13), 1000),
+    "equal": (EQUAL_SIZES, 320),
+    "uneven": (UNEVEN_SIZES, 400),
+    "one large": ((180, 10, 10), 200),
+}
+
+
+class Fleet:
+    def __init__(self, sizes, cohort_size):
+        self.sizes, self.districts = np.array(sizes), np.repeat(np.arange(len(sizes)), sizes)
+        self.cells, cell_sizes = STRATUM_COUNT * self.districts, np.outer(sizes, [1, 0, 0])
+        shares = allocate_shares(cell_sizes, cohort_size, ROUND_COUNT, 1.0, np.full(len(sizes), np.inf), True)
+        self.cohort, self.index = (
+            build_cohort(1, shares, cell_sizes, ROUND_COUNT, 1.0),
+            CohortIndex(1, self.cells),
+        )
+
+    def mark_silent_sensors(self, silent_share):
+        """That share of the districts, chosen at random, has an outage."""
+        order = np.random.default_rng(1).permutation(len(self.sizes))
+        return np.isin(self.districts, order[: int(silent_share * len(order))])
+
+    def mark_attackers(self, district_share, silent_share=0.0):
+        """A tenth of the sensors fill `district_share` of the smallest districts without an outage."""
+        positions = np.arange(len(self.cells)) - np.searchsorted(self.districts, self.districts)
+        candidates = np.flatnonzero(positions < district_share * self.sizes[self.districts])
+        candidates = candidates[~self.mark_silent_sensors(silent_share)[candidates]]
+        order = candidates[np.argsort(self.sizes[self.districts[candidates]], kind="stable")]
+        return np.isin(np.arange(len(self.cells)), order[: len(self.cells) // 10])
+
+    def combine_values(self, sensors, values):
+        rows = {
+            int(district): self.districts[sensors] == district for district in set(self.districts[sensors])
+        }
+        voters, statistics = ({key: items[row] for key, row in rows.items()} for items in (sensors, values))
+        return combine_statistics(RuleConfig(), self.cohort.plan, self.cells, voters, statistics)
+
+    def run_rounds(self, is_liar, lie, period=1, silent_share=0.0, turnout=0.6):
+        """Return the mean (median, risk) of the rounds in which the liars vote: each `period`-th."""
+        rng, cohort, medians = np.random.default_rng(0), self.cohort, []
+        is_silent = self.mark_silent_sensors(silent_share)
+        for step in range(1, 11):
+            invited = self.index.list_invited(cohort, 0)
+            is_online = (rng.random(len(invited)) < turnout) & ~is_silent[invited]
+            sensors = invited[np.where(is_liar[invited], step % period == 0, is_online)]
+            if step % period == 0:
+                values = np.where(is_liar[sensors], lie, rng.standard_normal(len(sensors)))
+                medians.append(self.combine_values(sensors, values.astype(np.float16)))
+            cohort = advance_cohort(cohort, self.cells, sensors)
+        return np.mean(medians, axis=0)
+
+
+@cache
+def create_fleet(layout):
+    return Fleet(*LAYOUTS[layout])
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_honest_statistics_give_their_median_without_risk(layout):
+    fleet = create_fleet(layout)
+    value, risk = fleet.run_rounds(np.zeros(len(fleet.cells), np.bool_), 0)
+    assert abs(value) < 0.15 and risk == 0
+
+
+@pytest.mark.parametrize("lie", [-LIE, LIE])
+@pytest.mark.parametrize("district_share", [0.35, 1.0])
+@pytest.mark.parametrize(
+    ("period", "silent_share", "max_shift"), [(1, 0, 0.25), (2, 0, 0.4), (5, 0.15, 0.6), (5, 0.4, 0.85)]
+)
+def test_attackers_in_the_full_size_fleets_small_districts_move_the_median_little(
+    period, silent_share, max_shift, district_share, lie
+):
+    fleet = create_fleet("full size")
+    value, risk = fleet.run_rounds(
+        fleet.mark_attackers(district_share, silent_share), lie, period, silent_share
+    )
+    assert abs(value) < max_shift and risk < 0.5
+
+
+@pytest.mark.parametrize("district_share", [0.1, 0.5, 0.7, 1.0])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_attackers_raise_the_median_by_under_half_a_deviation_wherever_they_are(layout, district_share):
+    fleet = create_fleet(layout)
+    assert fleet.run_rounds(fleet.mark_attackers(district_share), LIE)[0] < 0.5
+
+
+@pytest.mark.parametrize(
+    ("layout", "district_share"),
+    [
+        *((layout, share) for layout in LAYOUTS for share in (0.1, 0.5, 1.0)),
+        pytest.param(
+            "uneven",
+            0.7,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the two large districts' gateways could be lying"
+            ),
+        ),
+    ],
+)
+def test_attackers_lower_the_median_by_about_one_deviation_at_most(layout, district_share):
+    fleet = create_fleet(layout)
+    assert fleet.run_rounds(fleet.mark_attackers(district_share), -LIE)[0] > -1.25
+
+
+def measure_gateway_shift(layout, lie, turnout=0.6):
+    """The gateways of the two largest districts forge a vote for each invited sensor."""
+    fleet = create_fleet(layout)
+    return abs(
+        fleet.run_rounds(np.isin(fleet.districts, np.argsort(fleet.sizes)[-2:]), lie, turnout=turnout)[0]
+    )
+
+
+@pytest.mark.parametrize("lie", [-65504, 65504, np.inf, np.nan])
+@pytest.mark.parametrize("layout", ["full size", "spread", "equal"])
+def test_two_gateways_move_the_median_little(layout, lie):
+    assert measure_gateway_shift(layout, lie, turnout=1) < 0.5
+    assert measure_gateway_shift(layout, lie) < 0.75
+
+
+@pytest.mark.parametrize("lie", [-65504, 65504, np.inf, np.nan])
+def test_a_fifth_of_each_district_moves_the_median_by_under_half_a_deviation(lie):
+    fleet = create_fleet("spread")
+    assert abs(fleet.run_rounds(np.arange(len(fleet.cells)) % 5 == 0, lie, turnout=1)[0]) < 0.5
+
+
+def test_two_gateways_of_85_percent_of_the_fleet_raise_the_median_by_under_one_deviation():
+    assert measure_gateway_shift("uneven", LIE) < 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="tampered sensors could be all the other voters"
+)
+@pytest.mark.parametrize(("layout", "lie"), [("uneven", -LIE), ("one large", LIE)])
+def test_two_gateways_of_nearly_all_sensors_move_the_median_by_under_one_deviation(layout, lie):
+    assert measure_gateway_shift(layout, lie) < 1
+
+
+def test_attackers_who_alone_have_a_statistic_have_the_full_risk():
+    fleet = create_fleet("equal")
+    values = np.where(fleet.mark_attackers(0.1), LIE, np.nan).astype(np.float16)
+    assert fleet.combine_values(np.arange(len(values)), values).risk == 1
+
+
+@given(st.dictionaries(st.integers(0, sum(UNEVEN_SIZES) - 1), st.floats(width=16)))
+def test_any_statistics_give_one_of_them_or_nothing(items):
+    sensors = np.array(sorted(items), np.int64)
+    values = np.array([items[sensor] for sensor in sensors.tolist()], np.float16)
+    median, finite = create_fleet("uneven").combine_values(sensors, values), values[np.isfinite(values)]
+    assert median is None if len(finite) < 5 else median.value in finite and 0 <= median.risk <= 1
