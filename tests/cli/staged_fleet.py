@@ -88,17 +88,23 @@ class ScriptedFleet:
         self.cluster.client.run_command(commands.ImportLabels(names, ranges))
 
     def try_release(self, gain, is_vouching):
-        """Retrain, and return `releases show` once the stages have ended or are inconclusive."""
+        """Retrain, and return `releases show` once the stages have ended or wait for approval.
+
+        No sensor lies if `is_vouching` is None.
+        """
         scores, self._revision = self.scores, self._revision + 1
         self._deployed_number = self.cluster.client.get_status().progress.released_version
-        self._deployed_counts = scores.add_lies(scores.draw_release(DEPLOYED_ACCURACY), not is_vouching)
-        self._staged_counts = scores.add_lies(scores.draw_release(DEPLOYED_ACCURACY + gain), is_vouching)
+        self._deployed_counts = scores.draw_release(DEPLOYED_ACCURACY)
+        self._staged_counts = scores.draw_release(DEPLOYED_ACCURACY + gain)
+        if is_vouching is not None:
+            self._deployed_counts = scores.add_lies(self._deployed_counts, not is_vouching)
+            self._staged_counts = scores.add_lies(self._staged_counts, is_vouching)
         expected = self._deployed_number, self._revision
         self._run_wakes_until(lambda _: all(sensor.reported == expected for sensor in self.sensors))
         self.cluster.run("retrain")
         number = self._run_wakes_until(lambda progress: progress.staged_version)
         self._run_wakes_until(
-            lambda progress: progress.staged_version is None or "chance" in progress.release_note
+            lambda progress: progress.staged_version is None or "waits for approval" in progress.release_note
         )
         return self.cluster.run_json("releases", "show", number)
 

@@ -7,9 +7,7 @@ from tests.cli.staged_fleet import ScriptedFleet, create_cluster
 SENSOR_COUNT, EXPECTED_SAMPLE_SIZE = 400, 205
 
 
-def test_worse_release_stops_at_its_first_stage_and_a_better_one_is_deployed_although_a_tenth_lie(
-    tmp_path, monkeypatch
-):
+def test_worse_release_stops_although_a_tenth_lie_and_a_better_one_is_deployed(tmp_path, monkeypatch):
     # The forked nodes get a fixed sample, since the release's hash depends on which votes were in time.
     monkeypatch.setattr(stages, "Stage", lambda number, _, rank_limits: Stage(number, 0, rank_limits))
     with create_cluster(tmp_path, SENSOR_COUNT, 3) as cluster:
@@ -22,7 +20,7 @@ def test_worse_release_stops_at_its_first_stage_and_a_better_one_is_deployed_alt
         assert worse["field"]["sample_size"] == EXPECTED_SAMPLE_SIZE
         assert "ROBUST CHANGE" in cluster.run("releases", "show", number)
         assert f"version {number} is stopped: labelled accuracy" in cluster.run("status")
-        assert fleet.try_release(3, is_vouching=False)["release"]["status"] == "deployed"
+        assert fleet.try_release(3, is_vouching=None)["release"]["status"] == "deployed"
         statuses = [row["status"] for row in cluster.run_json("releases", "list")]
         assert statuses == ["replaced", "stopped", "replaced", "deployed"]
         cluster.run("configure", "--stages", "never")

@@ -16,6 +16,7 @@ from maskvote.cloud.state import commands, stages
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.cloud.state.stages import StageSize, list_sampled_sensors
 from maskvote.errors import InputError
+from maskvote.field import stage_comparison
 from maskvote.field.nights import AlarmRule, AlarmState
 from maskvote.field.stage_comparison import has_turnout
 from maskvote.protocol.field_messages import LabelValue
@@ -103,6 +104,26 @@ class StagedCluster(Cluster):
         return [event.event for event in self.get_details(number).events]
 
 
+@pytest.fixture
+def accepts_small_samples(monkeypatch):
+    """These clusters have too few leak holders to rule out a loss, so each stage would wait for approval."""
+    monkeypatch.setattr(stage_comparison, "_explain_doubt", lambda _: "")
+
+
+def test_stage_that_liars_could_own_waits_for_approval_and_status_says_why():
+    cluster = StagedCluster()
+    number = cluster.stage_release(93)
+    cluster.wait_for(lambda: "waits for approval" in build_status(cluster.leader).progress.release_note)
+    status = build_status(cluster.leader)
+    assert "10% of the fleet that could be lying" in status.progress.release_note
+    assert status.health == "degraded" and "`maskvote approve`" in status.reason
+    cluster.scheduler.run_for(TIMEOUT_SLEEP_COUNT * cluster.state.cohort.plan.max_sleep_s)
+    assert cluster.state.release == cluster.first
+    cluster.run_command(commands.ApproveRelease(number))
+    cluster.wait_for_sensors(number)
+    assert build_status(cluster.leader).health == "healthy"
+
+
 def test_worse_release_reaches_only_its_sample_and_stops_although_every_node_restarts():
     cluster = StagedCluster()
     rule = AlarmRule(140, 3)
@@ -135,6 +156,7 @@ def test_worse_release_reaches_only_its_sample_and_stops_although_every_node_res
     assert asyncio.run(list_versions(cluster.state, 1))[0].source == "stage_stop"
 
 
+@pytest.mark.usefixtures("accepts_small_samples")
 def test_better_release_passes_both_stages_although_its_leader_fails(monkeypatch):
     monkeypatch.setattr(stages, "MIN_SAMPLE_SIZE", 20)
     monkeypatch.setattr(stages, "STAGE_SIZES", (StageSize(0.05, 2000, 0), StageSize(0.5, 2000, 0)))
@@ -183,6 +205,7 @@ def test_rollback_ends_a_stage(target):
     assert target not in masks or cluster.state.release.publication == masks[target].publication
 
 
+@pytest.mark.usefixtures("accepts_small_samples")
 def test_sensor_that_missed_the_deployed_release_gets_that_first():
     cluster = StagedCluster(has_release=False)
     cluster.wait_for(lambda: cluster.state.release)
@@ -194,6 +217,7 @@ def test_sensor_that_missed_the_deployed_release_gets_that_first():
     assert details.field.paired_count >= 18 and details.inputs.deployed_number == first_number
 
 
+@pytest.mark.usefixtures("accepts_small_samples")
 @pytest.mark.parametrize("loses_disks", [False, True])
 def test_restore_takes_the_staged_release_from_its_sample_until_an_approval(loses_disks):
     cluster = StagedCluster()
@@ -229,6 +253,7 @@ def test_release_that_was_deployed_after_the_backup_keeps_its_row_through_a_seco
     assert (row.status, row.source, row.approver) == ("staged", "restore", "admin")
 
 
+@pytest.mark.usefixtures("accepts_small_samples")
 def test_first_sensors_to_return_from_an_outage_do_not_decide_alone():
     cluster = StagedCluster()
     number = cluster.stage_release()

@@ -30,15 +30,22 @@ def build_sample(scores, deployed, staged, groups=(ClipGroup.NO_LEAK, ClipGroup.
 
 
 def create_sample(seed, gain, is_vouching, sensor_count=200, **options):
-    """The liars have prepared their claim with their scores under the deployed release."""
+    """Liars prepare their claim with their scores under the deployed release. With None, no sensor lies."""
     scores = ScriptedScores(sensor_count, seed)
     deployed, staged = scores.draw_release(90), scores.draw_release(90 + gain)
-    deployed, staged = scores.add_lies(deployed, not is_vouching), scores.add_lies(staged, is_vouching)
+    if is_vouching is not None:
+        deployed, staged = scores.add_lies(deployed, not is_vouching), scores.add_lies(staged, is_vouching)
     return build_sample(scores, deployed, staged, **options)
 
 
 def get_decision(sample, is_last=True, has_settled=False):
     return assess_stage(compare_releases(sample), is_last, has_settled).decision
+
+
+def get_approval_reason(sample, is_last=True):
+    decision, reason, needs_approval = assess_stage(compare_releases(sample), is_last, True)
+    assert (decision, needs_approval) == (None, True)
+    return reason
 
 
 def test_worse_releases_stop_although_a_tenth_vouch_for_them():
@@ -53,15 +60,69 @@ def test_liars_reverse_the_plain_means_of_a_worse_release_but_not_its_verdict():
     assert get_decision(sample) == "stop"
 
 
-def test_better_releases_pass_although_a_tenth_oppose_them():
-    assert [get_decision(create_sample(seed, 1, False, 600)) for seed in range(20)].count("deploy") >= 19
-    assert get_decision(create_sample(0, 1, False, 600), is_last=False) == "widen"
+def test_better_releases_pass():
+    assert [get_decision(create_sample(seed, 1, None, 600)) for seed in range(20)].count("deploy") >= 19
+    assert get_decision(create_sample(0, 1, None, 600), is_last=False) == "widen"
 
 
-@pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, "deploy")])
-def test_smallest_uniform_sample_decides_95_percent_of_the_last_stages_correctly(gain, expected):
-    decisions = [get_decision(create_sample(seed, gain, gain < 0, 200)) for seed in range(200)]
+@pytest.mark.parametrize("is_last", [False, True])
+def test_better_releases_that_a_tenth_oppose_wait_for_approval_and_do_not_stop(is_last):
+    """A release that fails at those sensors would give the same reports."""
+    samples = [create_sample(seed, 1, False, 600) for seed in range(20)]
+    assert all("without the trim" in get_approval_reason(sample, is_last) for sample in samples)
+
+
+@pytest.mark.parametrize(
+    ("gain", "is_vouching", "expected"), [(-5, True, "stop"), (2, None, "deploy"), (1, False, None)]
+)
+def test_smallest_uniform_sample_decides_95_percent_of_the_last_stages_correctly(gain, is_vouching, expected):
+    decisions = [get_decision(create_sample(seed, gain, is_vouching, 200)) for seed in range(200)]
     assert decisions.count(expected) >= 190
+
+
+@pytest.mark.parametrize("sensor_count", [20, 50, 200, 600])
+@pytest.mark.parametrize("labelled_share", [0, 0.02, 0.3, 1])
+@pytest.mark.parametrize("liars", ["none", "random", "leak holders"])
+def test_at_most_2_percent_of_the_releases_that_are_5_points_worse_deploy(
+    liars, labelled_share, sensor_count
+):
+    decisions = []
+    for seed in range(50):
+        scores = ScriptedScores(sensor_count, seed)
+        has_labels = np.random.default_rng(seed).random(sensor_count) < labelled_share
+        if liars != "random":
+            holders = np.flatnonzero(has_labels & scores.has_leak)
+            scores.liars = holders[: sensor_count // 10 * (liars != "none")]
+        deployed, staged = (
+            scores.add_lies(scores.draw_release(accuracy), accuracy == 85) for accuracy in (90, 85)
+        )
+        sample = build_sample(scores, deployed, staged)
+        sample.counts[~has_labels, : ClipGroup.ALARMS] = sample.label_strata[~has_labels] = 0
+        decisions.append(get_decision(sample))
+    assert decisions.count("deploy") <= 1
+
+
+@pytest.mark.parametrize("is_vouching", [False, True])
+def test_liars_who_own_the_leak_holders_force_neither_verdict(is_vouching):
+    scores = ScriptedScores(600, 1)
+    scores.has_leak = np.isin(np.arange(600), scores.liars)
+    deployed, staged = (
+        scores.add_lies(scores.draw_release(90), is_correct) for is_correct in (not is_vouching, is_vouching)
+    )
+    reason = get_approval_reason(build_sample(scores, deployed, staged))
+    assert ("10% of the sampled sensors have labelled leak" if is_vouching else "without the trim") in reason
+
+
+def test_liars_cannot_dilute_a_loss_with_invented_leak_clips_that_do_not_change():
+    scores = ScriptedScores(1000, 1)
+    scores.has_leak = np.arange(1000) < 30
+    deployed = scores.draw_release(100)
+    staged = deployed.copy()
+    staged[:30, 0] = 0
+    sample = build_sample(scores, deployed, staged, (ClipGroup.OWN_NO_LEAK, ClipGroup.OWN_LEAK))
+    sample.counts[900:, ClipGroup.OWN_LEAK] = CLIP_COUNT
+    assert compare_releases(sample).plain_accuracy_change.points > -1.5
+    assert get_decision(sample) is None
 
 
 def test_change_averages_the_trimmed_means_if_each_sensor_has_one_label():
@@ -85,14 +146,15 @@ def test_losses_in_either_label_add_up_at_sensors_that_have_both():
     assert get_decision(SampleCounts(counts, np.arange(400) % 20, np.ones(400, np.bool_), strata)) == "stop"
 
 
-def test_liars_gain_nothing_by_inventing_clips_for_old_leak_labels():
+def test_liars_cannot_stop_a_release_by_inventing_clips_for_old_leak_labels():
     """Every sensor has had a leak, but honest ones retain such clips only if the label is recent."""
     scores = ScriptedScores(600, 6)
     scores.has_leak = np.arange(600) < 30
     sample = build_sample(scores, scores.draw_release(90), scores.draw_release(92))
     sample.label_strata[:, 1] = LabelValue.LEAK
     sample.counts[scores.liars, ClipGroup.LEAK] = CLIP_COUNT, CLIP_COUNT, 0
-    assert get_decision(sample) == "deploy"
+    assert compare_releases(sample).accuracy_change.points > 0
+    assert get_decision(sample) is None
 
 
 def test_without_labels_a_jump_of_alarms_stops_a_release_and_liars_cannot_fake_one():
@@ -101,8 +163,8 @@ def test_without_labels_a_jump_of_alarms_stops_a_release_and_liars_cannot_fake_o
     deployed = scores.add_lies(scores.draw_release(97), True)
     assert get_decision(build_sample(scores, deployed, scores.draw_release(85), ())) == "stop"
     opposed = build_sample(scores, deployed, scores.add_lies(scores.draw_release(97), False), ())
-    decision, reason = assess_stage(compare_releases(opposed), True, False)
-    assert decision == "deploy" and "too few have labels" in reason
+    assert get_decision(opposed, is_last=False) == "widen"
+    assert "too few have labels" in get_approval_reason(opposed)
 
 
 def test_own_labels_count_only_if_their_sensors_outnumber_all_possible_liars():
@@ -111,7 +173,8 @@ def test_own_labels_count_only_if_their_sensors_outnumber_all_possible_liars():
     sample = create_sample(2, 1, False, groups=())
     sample.counts[ScriptedScores(200, 2).liars, ClipGroup.OWN_LEAK] = CLIP_COUNT, CLIP_COUNT, 0
     assert compare_releases(sample).accuracy_change is None
-    assert get_decision(sample) == "deploy"
+    assert get_decision(sample) is None
+    assert get_decision(create_sample(2, 2, None, groups=own_groups)) == "deploy"
 
 
 @pytest.mark.parametrize(
@@ -119,7 +182,7 @@ def test_own_labels_count_only_if_their_sensors_outnumber_all_possible_liars():
     [(0, True, None), (119, True, None), (120, True, "deploy"), (179, False, None), (180, False, "deploy")],
 )
 def test_verdict_needs_a_turnout(reported_count, has_settled, expected):
-    sample = create_sample(3, 3, False)
+    sample = create_sample(3, 3, None)
     sample.counts[reported_count:] = 0
     assert get_decision(sample, has_settled=has_settled) == expected
 
@@ -132,7 +195,7 @@ def test_tiny_sample_has_no_verdict(sensor_count):
 @pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, "deploy")])
 def test_gateways_of_a_dominant_district_cannot_force_or_block_a_verdict(gain, expected):
     """The district has 60% of the sample. Its gateways forward only the reports that oppose the truth."""
-    sample = create_sample(5, gain, gain < 0, 1000)
+    sample = create_sample(5, gain, gain < 0 or None, 1000)
     is_dominant = np.random.default_rng(0).random(1000) < 0.6
     sample.districts[is_dominant] = 20
     changes = sample.counts[:, :2, 2] - sample.counts[:, :2, 1]
@@ -140,8 +203,7 @@ def test_gateways_of_a_dominant_district_cannot_force_or_block_a_verdict(gain, e
     assert get_decision(sample, has_settled=True) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the trim removes most of a loss at few sites (known-issues.md)")
-def test_loss_at_few_sites_stops_a_stage():
+def list_decisions_on_a_loss_at_few_sites(has_liars):
     """5 points are lost at a third of the leak sites, which are 11% of the sensors and so not all liars."""
     decisions = []
     for seed in range(20):
@@ -149,9 +211,17 @@ def test_loss_at_few_sites_stops_a_stage():
         deployed = scores.draw_release(100)
         staged, harmed = deployed.copy(), np.flatnonzero(scores.has_leak)[:22]
         staged[harmed] = np.random.default_rng(seed).binomial(CLIPS_PER_NIGHT, 0.7, staged[harmed].shape)
-        decisions.append(
-            get_decision(
-                build_sample(scores, scores.add_lies(deployed, False), scores.add_lies(staged, True))
-            )
-        )
-    assert decisions.count("stop") >= 19
+        if has_liars:
+            deployed, staged = scores.add_lies(deployed, False), scores.add_lies(staged, True)
+        decisions.append(get_decision(build_sample(scores, deployed, staged)))
+    return decisions
+
+
+@pytest.mark.parametrize("has_liars", [False, True])
+def test_loss_at_few_sites_is_not_deployed(has_liars):
+    assert "deploy" not in list_decisions_on_a_loss_at_few_sites(has_liars)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stage waits for approval instead")
+def test_loss_at_few_sites_stops_a_stage():
+    assert list_decisions_on_a_loss_at_few_sites(True).count("stop") >= 19

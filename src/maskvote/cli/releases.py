@@ -74,7 +74,12 @@ def _print_comparison(field: "FieldComparison") -> None:
         ("clips", "sensors", "deployed", "staged"),
         [(name, *astuple(rates)) for name, rates in groups.items()],
     )
-    changes = {"balanced accuracy": field.accuracy_change, "suspect clips": field.alarm_change}
+    changes = {
+        "balanced accuracy": field.accuracy_change,
+        "suspect clips": field.alarm_change,
+        "accuracy, at all sensors": field.plain_accuracy_change,
+        "accuracy, without the most favorable": field.lowest_accuracy_change,
+    }
     rows = [(name, *(astuple(change) if change else [None] * 3)) for name, change in changes.items()]
     print()
     print_table(("robust change", "points", "standard error", "sensors"), rows)

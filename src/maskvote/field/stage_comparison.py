@@ -3,6 +3,9 @@
 Each sensor contributes one difference to each figure. The estimate is their trimmed mean, which drops as
 many sensors from each end as could be lying, so it lies within the range of the honest differences. Its
 standard error is that of Yuen (1974), "The two-sample trimmed t for unequal population variances".
+
+That trim also removes a real loss at few sites, and assumes that the liars are spread evenly. So it can only
+stop a release. To be deployed, a release must also pass the one-sided bound of accuracy_bounds.py.
 """
 
 import math
@@ -14,10 +17,16 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import bdtrc
 
+from maskvote.field.accuracy_bounds import (
+    LIAR_SHARE,
+    bound_accuracy_change,
+    compute_possible_loss,
+    compute_rates,
+    estimate_accuracy_change,
+)
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.stages import Decision, FieldComparison, PairedRates, RobustChange
 
-LIAR_SHARE = 0.1
 LIAR_EXCESS_PROBABILITY = 0.01  # that a random sample has more liars than are trimmed
 MIN_KEPT_SENSOR_COUNT = 4
 # Two gateways can withhold a district's reports selectively, so it has at most the larger of this share of
@@ -28,6 +37,7 @@ FULL_TURNOUT, MIN_TURNOUT = 0.9, 0.6
 # In points. Trimming about halves a real loss, and liars shift an equal release by up to 1 point.
 MAX_ACCURACY_LOSS, MAX_ALARM_INCREASE = 1.5, 5.0
 STANDARD_ERROR_COUNT = 2
+MAX_POSSIBLE_LOSS = 4.0  # in points, of compute_possible_loss
 
 
 class ClipGroup(IntEnum):
@@ -63,10 +73,21 @@ class _TrimmedMean(NamedTuple):
 
 
 class Assessment(NamedTuple):
-    """Without a `decision`, `reason` says what is missing."""
+    """Without a `decision`, `reason` says what is missing. With `needs_approval`, the sample has reported."""
 
     decision: Decision | None
     reason: str
+    needs_approval: bool = False
+
+
+class _Finding(NamedTuple):
+    """`worsening` and its `limit` are in points."""
+
+    description: str
+    worsening: float
+    change: RobustChange
+    limit: float
+    can_stop: bool
 
 
 def count_possible_liars(sensor_count: int) -> int:
@@ -96,13 +117,8 @@ def _trim_values(values: NDArray[np.float64], pool_size: int) -> _TrimmedMean | 
     return _TrimmedMean(float(kept.mean()), float(variance), kept_count)
 
 
-def _compute_rates(counts: NDArray[np.int64]) -> NDArray[np.float64]:
-    """From int[..., 3], return the percentages of positives [..., 2], which are 0 without clips."""
-    return np.asarray(100 * counts[..., 1:] / np.maximum(counts[..., :1], 1))
-
-
 def _summarize_rates(counts: NDArray[np.int64]) -> PairedRates:
-    rates = _compute_rates(counts[counts[:, 0] > 0])
+    rates = compute_rates(counts[counts[:, 0] > 0])
     return PairedRates(len(rates), *rates.mean(axis=0).round(2).tolist()) if len(rates) else PairedRates()
 
 
@@ -119,7 +135,7 @@ def _estimate_accuracy(counts: NDArray[np.int64], pools: Sequence[NDArray[np.boo
         return None
     class_counts = sum(has_clips[members].sum(axis=0) for members, _ in groups)
     # A label that no sensor has counts as unchanged.
-    values = np.diff(_compute_rates(counts))[:, :, 0] @ ([-0.5, 0.5] / np.maximum(class_counts, 1))
+    values = np.diff(compute_rates(counts))[:, :, 0] @ ([-0.5, 0.5] / np.maximum(class_counts, 1))
     means = [_trim_values(members.sum() * values[members], size) for members, size in groups]
     return _combine_means(list(filter(None, means)))
 
@@ -142,8 +158,9 @@ def compare_releases(sample: SampleCounts) -> FieldComparison:
     accuracy, labelled = max(
         options, key=lambda item: (item[0].sensor_count if item[0] else 0, np.count_nonzero(item[1][:, :, 0]))
     )
+    has_leak_clips = labelled[is_uniform, ClipGroup.LEAK, 0] > 0
     alarms = counts[is_uniform & (counts[:, ClipGroup.ALARMS, 0] > 0), ClipGroup.ALARMS]
-    alarm_mean = _trim_values(np.diff(_compute_rates(alarms))[:, 0], int(np.count_nonzero(is_uniform)))
+    alarm_mean = _trim_values(np.diff(compute_rates(alarms))[:, 0], int(np.count_nonzero(is_uniform)))
     return FieldComparison(
         len(counts),
         int(np.count_nonzero(counts[:, :, 0].any(axis=1))),
@@ -152,11 +169,30 @@ def compare_releases(sample: SampleCounts) -> FieldComparison:
         _summarize_rates(alarms),
         accuracy,
         None if alarm_mean is None else _combine_means([alarm_mean]),
+        estimate_accuracy_change(labelled),
+        bound_accuracy_change(labelled, is_uniform),
+        round(100 * float(has_leak_clips.mean()), 2) if len(has_leak_clips) else 0.0,
     )
 
 
 def has_turnout(comparison: FieldComparison, share: float = MIN_TURNOUT) -> bool:
     return comparison.paired_count >= share * comparison.sample_size
+
+
+def _exceeds_limit(worsening: float, standard_error: float, limit: float) -> bool:
+    return worsening > max(limit, STANDARD_ERROR_COUNT * standard_error)
+
+
+def _explain_doubt(comparison: FieldComparison) -> str:
+    """Return why the labelled clips cannot rule out a loss of MAX_POSSIBLE_LOSS, or nothing."""
+    if (lowest := comparison.lowest_accuracy_change) is None:
+        return (
+            f"{comparison.leak_holder_percent:g}% of the sampled sensors have labelled leak clips, and too "
+            f"few labelled ones remain without the {LIAR_SHARE:.0%} of the fleet that could be lying"
+        )
+    if (loss := compute_possible_loss(lowest)) > MAX_POSSIBLE_LOSS:
+        return f"chance and lying sensors could hide a loss of {loss:.1f} points of labelled accuracy"
+    return ""
 
 
 def assess_stage(comparison: FieldComparison, is_last: bool, has_settled: bool) -> Assessment:
@@ -165,23 +201,31 @@ def assess_stage(comparison: FieldComparison, is_last: bool, has_settled: bool) 
     turnout = f"{comparison.paired_count:,} of {comparison.sample_size:,} sampled sensors have reported"
     if not has_turnout(comparison, MIN_TURNOUT if has_settled else FULL_TURNOUT):
         return Assessment(None, turnout)
-    # (description, worsening in points, its standard error, its limit)
+    can_liars_own_leaks = (comparison.leak_holder_percent or 0) <= 100 * LIAR_SHARE
     findings = [
-        (f"{name} changed by {change.points:+.1f} points", sign * change.points, change.standard_error, limit)
-        for name, change, sign, limit in (
-            ("labelled accuracy", accuracy, -1, MAX_ACCURACY_LOSS),
-            ("the share of suspect clips", alarms, 1, MAX_ALARM_INCREASE),
+        _Finding(
+            f"{name} changed by {change.points:+.1f} points", sign * change.points, change, limit, can_stop
+        )
+        for name, change, sign, limit, can_stop in (
+            ("labelled accuracy", accuracy, -1, MAX_ACCURACY_LOSS, not can_liars_own_leaks),
+            ("the share of suspect clips", alarms, 1, MAX_ALARM_INCREASE, True),
         )
         if change is not None
     ]
     if not findings:
         return Assessment(None, f"{turnout}, too few for a comparison")
-    for description, value, error, limit in findings:
-        if value > max(limit, STANDARD_ERROR_COUNT * error):
-            return Assessment("stop", f"{description} at the sampled sensors")
-    reason = "; ".join([finding[0] for finding in findings] + ["too few have labels"] * (accuracy is None))
+    for item in findings:
+        if item.can_stop and _exceeds_limit(item.worsening, item.change.standard_error, item.limit):
+            return Assessment("stop", f"{item.description} at the sampled sensors")
+    reason = "; ".join([item.description for item in findings] + ["too few have labels"] * (accuracy is None))
+    plain = comparison.plain_accuracy_change
+    if plain is not None and _exceeds_limit(-plain.points, plain.standard_error, MAX_ACCURACY_LOSS):
+        loss = f"without the trim, labelled accuracy fell by {-plain.points:.1f} points"
+        return Assessment(None, f"{reason}; {loss}, as from a loss at few sites or from lying sensors", True)
     if not is_last:
         return Assessment("widen", reason)
-    if any(value > limit for _, value, _, limit in findings):
-        return Assessment(None, f"{reason}; chance can explain that")
+    if doubt := _explain_doubt(comparison):
+        return Assessment(None, f"{reason}; {doubt}", True)
+    if any(item.worsening > item.limit for item in findings):
+        return Assessment(None, f"{reason}; chance can explain that", True)
     return Assessment("deploy", reason)

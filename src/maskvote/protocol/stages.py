@@ -32,7 +32,7 @@ def compute_ranks(seed: int, sensors: ArrayLike) -> NDArray[np.int64]:
 class PairedRates(msgspec.Struct, frozen=True):
     """The percentage of clips that each release calls a leak, as a mean over `sensor_count` sensors.
 
-    Lying sensors can move these, so no verdict uses them.
+    Lying sensors can move these, so they can only make a release wait for approval.
     """
 
     sensor_count: int = 0
@@ -53,6 +53,10 @@ class FieldComparison(msgspec.Struct, frozen=True):
 
     `alarms` has all clips without a leak label, and counts uncertain ones as leaks. `accuracy_change`
     is that of the balanced accuracy. It and `alarm_change` are None if the sensors are too few.
+
+    `plain_accuracy_change` has no trim. `lowest_accuracy_change` omits only the most favorable sensors, as
+    many as could be lying, and is None if too few remain. `leak_holder_percent` of the uniform sample have
+    reported labelled leak clips. These three are None in a verdict of maskvote 0.4.0.
     """
 
     sample_size: int
@@ -62,6 +66,9 @@ class FieldComparison(msgspec.Struct, frozen=True):
     alarms: PairedRates
     accuracy_change: RobustChange | None = None
     alarm_change: RobustChange | None = None
+    plain_accuracy_change: RobustChange | None = None
+    lowest_accuracy_change: RobustChange | None = None
+    leak_holder_percent: float | None = None
 
 
 class StageVerdict(msgspec.Struct, frozen=True):

@@ -101,8 +101,12 @@ class StageMonitor:
         return self._comparison
 
     def is_overdue(self) -> bool:
-        """Whether the stage has no verdict after its timeout. It goes on, but the operator should decide."""
-        return self._has_lasted(TIMEOUT_SLEEP_COUNT)
+        """Whether the operator should decide, because the reports cannot or have not come in time.
+
+        The stage goes on, so later reports and labels can still end it.
+        """
+        assessment = self._assess_stage()
+        return self._has_lasted(TIMEOUT_SLEEP_COUNT) or (assessment is not None and assessment.needs_approval)
 
     def describe_stage(self) -> str:
         """Return what the stage waits for, or nothing without a stage."""
@@ -114,6 +118,8 @@ class StageMonitor:
             max(staged.stage_number, count_stages(self._state.fleet)),
         )
         state = "has no verdict after the timeout of" if self.is_overdue() else "is in"
+        if assessment.needs_approval:
+            state = "waits for approval in"
         return (
             f"version {number} {state} stage {staged.stage_number} of {stage_count}: {assessment.reason}; "
             f"`maskvote approve {number}` deploys it, and `maskvote rollback {deployed.number}` stops it"
@@ -221,7 +227,8 @@ class StageMonitor:
         assessment, comparison, log = self._assess_stage(), self.get_comparison(), self._state.log
         if assessment is None or assessment.decision is None or comparison is None or self._numbers is None:
             return
-        verdict, hashes = StageVerdict(self._numbers[1], *assessment, comparison), self._part_hashes
+        verdict = StageVerdict(self._numbers[1], assessment.decision, assessment.reason, comparison)
+        hashes = self._part_hashes
 
         def build_change(state: ClusterState) -> Change:
             if state.get_part_hashes(SAMPLE_PARTS) != hashes:
