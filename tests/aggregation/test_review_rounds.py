@@ -17,6 +17,7 @@ from maskvote.training.optimizer import (
     get_learning_rate,
     get_mean_risk,
     get_positions,
+    summarize_optimizer,
 )
 from tests.aggregation.round_harness import SyntheticFleet
 
@@ -49,7 +50,8 @@ def test_teacher_of_the_labelled_rounds_stays_until_a_restart_or_a_rollback():
     assert rates[0] > rates[1] > rates[2] < rates[3] > rates[4]
     assert get_mean_risk(states[-1].optimizer) == 1
     assert restart_schedule(settings, states[-1], states[-1].publication).optimizer.teacher is None
-    assert roll_back_state(settings, states[4], states[1].publication).optimizer.teacher is None
+    summary = summarize_optimizer(states[1].optimizer)
+    assert roll_back_state(settings, states[4], states[1].publication, summary).optimizer.teacher is None
 
 
 def start_next_schedule(fleet):
@@ -59,14 +61,17 @@ def start_next_schedule(fleet):
     assert fleet.state.publication.levels != fleet.settings.initial_levels
 
 
+@pytest.mark.parametrize("has_votes", [False, True])
 @pytest.mark.parametrize("is_retrained", [False, True])
-def test_first_review_round_retracts_toward_the_start_of_its_own_schedule(is_retrained):
+def test_first_review_round_retracts_toward_the_start_of_its_own_schedule(is_retrained, has_votes):
     fleet = create_fleet(3, 1)
     if is_retrained:
         start_next_schedule(fleet)
     start, _, teacher, _ = (state.optimizer for state in run_schedule(fleet))
     settings = replace(fleet.settings, learning_rate=0.0)
-    reviewed = apply_posterior(settings, teacher, fleet.rng.random(settings.vote_bit_count))
+    reviewed = apply_posterior(
+        settings, teacher, fleet.rng.random(settings.vote_bit_count) if has_votes else None
+    )
     change = get_positions(teacher) - get_kept_shares(settings, start.levels)
     assert np.abs(change).max() > 0.02
     np.testing.assert_allclose(

@@ -22,7 +22,7 @@ ROUND_COUNT, LIE = 20, 64.0
 UNEVEN_SIZES, EQUAL_SIZES = (170, 170, *[10] * 6), (40,) * 8
 # By name: the district sizes, and the cohort size
 LAYOUTS = {
-    "full size": (tuple(build_scenario("none+full_size", 1).get_district_sizes()), 1500),
+    "full size": (tuple(build_scenario("none+full_size", 1).get_district_sizes()), 800),
     "spread": ((400, 300, 40, *[20] * 13), 1000),
     "equal": (EQUAL_SIZES, 320),
     "uneven": (UNEVEN_SIZES, 400),

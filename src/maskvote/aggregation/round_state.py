@@ -7,11 +7,13 @@ from maskvote.model.mask import Publication
 from maskvote.model.settings import TrainingSettings
 from maskvote.training.optimizer import (
     OptimizerState,
+    OptimizerSummary,
     create_publication,
-    create_teacher,
     get_mean_risk,
     initialize_optimizer,
     restart_optimizer,
+    retract_publication,
+    select_voted_levels,
 )
 
 
@@ -42,12 +44,21 @@ class RoundDiagnostics(msgspec.Struct, frozen=True):
 
 def update_teacher(settings: TrainingSettings, state: LearningState) -> LearningState:
     """Derive the teacher from the publication once the review rounds are due, or drop one before that."""
-    first_step, teacher = settings.round_count - settings.review_round_count, None
-    if settings.review_round_count and state.optimizer.step >= first_step:
-        teacher = state.optimizer.teacher
+    first_step, optimizer, teacher = settings.round_count - settings.review_round_count, state.optimizer, None
+    if settings.review_round_count and optimizer.step >= first_step:
+        teacher = optimizer.teacher
         if teacher is None and not state.is_finished:
-            teacher = create_teacher(settings, state.optimizer, state.publication)
-    return msgspec.structs.replace(state, optimizer=msgspec.structs.replace(state.optimizer, teacher=teacher))
+            teacher = retract_publication(settings, optimizer, state.publication)
+    elif optimizer.teacher is not None and optimizer.teacher.step < optimizer.step:
+        # Labelled rounds follow review rounds, which must neither dilute their risk nor be retracted.
+        optimizer = msgspec.structs.replace(
+            optimizer,
+            risk_sum=0.0,
+            start_step=optimizer.step,
+            start_levels=select_voted_levels(settings, optimizer.levels),
+            start_threshold=state.publication.threshold,
+        )
+    return msgspec.structs.replace(state, optimizer=msgspec.structs.replace(optimizer, teacher=teacher))
 
 
 def initialize_state(settings: TrainingSettings, trusted: LabelledClips) -> LearningState:
@@ -67,16 +78,25 @@ def restart_schedule(settings: TrainingSettings, state: LearningState, start: Pu
 
 
 def roll_back_state(
-    settings: TrainingSettings, state: LearningState, publication: Publication
+    settings: TrainingSettings, state: LearningState, publication: Publication, summary: OptimizerSummary
 ) -> LearningState:
-    """Publish exactly `publication`; an unfinished schedule goes on from its step.
+    """Publish exactly `publication`, with the `summary` of its version. A schedule goes on from its step.
 
-    If that step is among the review rounds, `publication` is their new teacher.
+    If that step is among the review rounds, `publication` gives their new teacher.
     """
-    optimizer = restart_optimizer(settings, state.optimizer, publication.levels)
-    risk_sum = get_mean_risk(state.optimizer) * publication.step
     optimizer = msgspec.structs.replace(
-        optimizer, step=publication.step, risk_sum=risk_sum, start_threshold=publication.threshold
+        restart_optimizer(settings, state.optimizer, publication.levels),
+        step=publication.step,
+        risk_sum=get_mean_risk(state.optimizer) * publication.step,
+        threshold_offset=summary.threshold_offset,
+        start_threshold=publication.threshold,
     )
+    if summary.unreviewed_risk:  # The version must not become the target of its own retraction.
+        optimizer = msgspec.structs.replace(
+            optimizer,
+            risk_sum=summary.unreviewed_risk * max(1, publication.step),
+            start_levels=summary.start_levels,
+            start_threshold=summary.start_threshold,
+        )
     state = msgspec.structs.replace(state, optimizer=optimizer, publication=publication)
     return update_teacher(settings, state)

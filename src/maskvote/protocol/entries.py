@@ -14,6 +14,7 @@ from maskvote.protocol.stages import StageVerdict
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
 from maskvote.release.figures import GateFigures
+from maskvote.training.optimizer import OptimizerSummary
 
 RECORD_FORMAT = 2
 MAX_BITMAP_SIZE_BYTES = 2**20
@@ -93,7 +94,8 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     `release` is set if this entry deployed it. `is_release_due`: a later entry has the verdict on `version`.
     `release_source` is the mask that `release` came from, if the version with its number has another.
     `staged_release` is set if this entry began its first stage, and `stage_verdict` if it ended a stage.
-    `teacher` is set if `version` is the first that has this teacher.
+    `teacher` is set if `version` is the first that has this teacher. `optimizer_summary` belongs to
+    `version`, and is None for version 0 and in the entries of maskvote 0.4.0 and earlier.
     """
 
     time_s: float
@@ -110,6 +112,7 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     format: int = 1
     staged_release: Release | None = None
     stage_verdict: StageVerdict | None = None
+    optimizer_summary: OptimizerSummary | None = None
 
     def is_permanent(self) -> bool:
         """Compaction keeps the audit trail, and each release with the version that it came from."""

@@ -18,7 +18,7 @@ from maskvote.model.settings import TrainingSettings
 from maskvote.model.views import as_views
 from maskvote.release.detector import fit_detector
 from maskvote.release.gate import measure_loss_increase
-from maskvote.training.optimizer import OptimizerState, get_mean_risk, get_positions
+from maskvote.training.optimizer import OptimizerState, get_mean_risk, retract_positions
 from maskvote.training.pretraining import augment_clips
 
 MAX_TEACHER_WEIGHT = 0.35
@@ -46,8 +46,9 @@ def blend_teacher(settings: TrainingSettings, optimizer: OptimizerState, trusted
     """Return the kept shares float32[W] to release. The held-out clips have no influence.
 
     The teacher has no weight if no labelled round trained it, or if attackers could have dominated those.
+    A version that no review round has followed is retracted as a teacher is.
     """
-    positions, teacher = get_positions(optimizer), optimizer.teacher
+    positions, teacher = retract_positions(settings, optimizer), optimizer.teacher
     if teacher is None or not teacher.step or (risk := get_mean_risk(optimizer)) >= 1:
         return positions
     teacher_shares = get_kept_shares(settings, teacher.levels)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 import msgspec
 
@@ -13,7 +14,7 @@ from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART, Candidate, 
 from maskvote.cloud.state.review_state import ReviewState, choose_fleet_round_counts, fit_round_counts
 from maskvote.cloud.state.stages import release_candidate
 from maskvote.cloud.state.trusted_clips import get_shared_clip_groups
-from maskvote.cloud.state.version_archive import find_archived_version
+from maskvote.cloud.state.version_archive import find_archived_item
 from maskvote.cloud.state.version_lookup import read_version_entry
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError
@@ -25,11 +26,25 @@ from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
-from maskvote.training.optimizer import is_schedule_finished
+from maskvote.training.optimizer import (
+    OptimizerSummary,
+    get_mean_risk,
+    is_schedule_finished,
+    retract_publication,
+    summarize_optimizer,
+)
 from maskvote.training.plan import Planner
 from maskvote.training.plan_radio import RadioSettings
 
 Parts = dict[str, object]
+
+
+class _RollbackTarget(NamedTuple):
+    """Training continues from `publication`. The version's release, if any, came from `release_source`."""
+
+    publication: Publication
+    summary: OptimizerSummary
+    release_source: Publication
 
 
 @contextmanager
@@ -45,17 +60,32 @@ def _refuse_lost_entry(state: ClusterState, version_number: int) -> Iterator[Non
         raise
 
 
-def find_version(state: ClusterState, number: int) -> Version:
+def _find_summarized_version(state: ClusterState, number: int) -> tuple[Version, OptimizerSummary | None]:
     if number == state.version.number:  # Compaction may have dropped its entry, as during a long pause.
-        return state.version
-    if (archived := find_archived_version(state.log.get_part_view().parts, number)) is not None:
-        return archived
+        return state.version, summarize_optimizer(state.learning.optimizer)
+    if (archived := find_archived_item(state.log.get_part_view().parts, number)) is not None:
+        return archived.version, archived.optimizer_summary
     with _refuse_lost_entry(state, number):
         data = read_version_entry(state.log, number)
     record = None if data is None else decode_record(data)
     if record is None or record.version is None:
         raise InputError(f"version {number} is not in the log; the latest is {state.version.number}")
-    return record.version
+    return record.version, record.optimizer_summary
+
+
+def find_version(state: ClusterState, number: int) -> Version:
+    return _find_summarized_version(state, number)[0]
+
+
+def _estimate_summary(state: ClusterState, publication: Publication) -> OptimizerSummary:
+    """Return a summary that no attacker has influenced, for a version whose entry has none.
+
+    A step among the current schedule's labelled rounds gets their risk, and is retracted toward version 0.
+    """
+    optimizer = state.learning.optimizer
+    is_unreviewed = 0 < publication.step <= (optimizer.teacher.step if optimizer.teacher else optimizer.step)
+    risk = get_mean_risk(optimizer) if is_unreviewed else 0.0
+    return OptimizerSummary(0.0, risk, b"", publication.threshold)
 
 
 def find_release(state: ClusterState, version_number: int) -> Release | None:
@@ -94,19 +124,29 @@ def release_again(state: ClusterState, release: Release, source: Publication, ve
     return {"releases": releases, "release_jobs": []}
 
 
+def _find_rollback_target(state: ClusterState, number: int) -> _RollbackTarget:
+    try:
+        version, summary = _find_summarized_version(state, number)
+    except InputError:
+        # A restore has discarded the version, and adopted its release from the gateways.
+        record = _find_deployment(state, number) if number in state.releases.entry_indexes else None
+        if record is None or record.release_source is None:
+            raise
+        return _RollbackTarget(record.release_source, OptimizerSummary(), record.release_source)
+    summary = summary or _estimate_summary(state, version.publication)
+    return _RollbackTarget(version.publication, summary, _find_release_source(state, version))
+
+
 def roll_back(state: ClusterState, version_number: int) -> Parts:
     """A version that had a release gets exactly that mask again. For any other, the worker computes one."""
-    version, release = find_version(state, version_number), find_release(state, version_number)
-    source = version.publication
+    source, summary, release_source = _find_rollback_target(state, version_number)
+    release = find_release(state, version_number)
     # The step never rises, or a version of an earlier schedule would end the current one.
     start = msgspec.structs.replace(source, step=min(source.step, state.learning.publication.step))
-    learning = roll_back_state(state.parameters.settings, state.learning, start)
+    learning = roll_back_state(state.parameters.settings, state.learning, start, summary)
     number = state.version.number + 1
     if release is not None:
-        return {
-            "learning": learning,
-            **release_again(state, release, _find_release_source(state, version), number),
-        }
+        return {"learning": learning, **release_again(state, release, release_source, number)}
     return {
         "learning": learning,
         "release_jobs": [ReleaseJob(number, source, learning.optimizer, is_forced=True)],
@@ -219,14 +259,15 @@ def approve_release(state: ClusterState, version_number: int) -> Parts:
 
 
 def start_schedule(state: ClusterState, trusted: LabelledClips) -> LearningState:
-    """Start from the version of the latest release, or from that of a rollback whose release is pending."""
+    """Start from the source of a rollback's pending release, or of the deployed one, or from version 0."""
     job, deployed = next((job for job in state.release_jobs if job.is_forced), None), state.releases.deployed
-    settings, start = state.parameters.settings, state.version.publication
+    settings = state.parameters.settings
     if job:
-        start = job.publication
+        start = job.compute_source(settings)
     elif deployed:
         start = deployed.source
-    elif state.releases.note and settings.initial_levels:
-        # Nothing is released, and the current version follows one that was withheld or not approved.
+    elif settings.initial_levels:
         start = initialize_state(settings, trusted).publication
+    else:  # The settings of maskvote 0.1.0 lack version 0.
+        start = retract_publication(settings, state.learning.optimizer, state.learning.publication)
     return _restart_learning(state, start)

@@ -1,5 +1,6 @@
 """Encodes a change as the content of a log entry."""
 
+from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud.state.cluster_state import Change, ClusterState, encode_parts
 from maskvote.cloud.state.invitations import build_cohort_parts
 from maskvote.cloud.state.release_state import Candidate, Releases
@@ -8,12 +9,13 @@ from maskvote.model.mask import Publication
 from maskvote.protocol.entries import EntryRecord, encode_record
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
+from maskvote.training.optimizer import summarize_optimizer
 
 
 def _find_foreign_source(
     state: ClusterState, deployed: Candidate, version: Version | None
 ) -> Publication | None:
-    """A restore or a late approval gives a release the number of a version that has another mask."""
+    """After a restore, a late approval or a retraction, the release's version has another mask."""
     if version is None or version.number != deployed.release.number:
         version = state.find_retained_version(deployed.release.number)
     return None if version is not None and version.publication == deployed.source else deployed.source
@@ -33,6 +35,7 @@ def encode_change(
         staged = None
     candidate = deployed or staged
     teacher = review.teacher if isinstance(review := change.parts.get(REVIEW_PART), ReviewState) else None
+    learning = part if isinstance(part := change.parts.get("learning"), LearningState) else state.learning
     record = EntryRecord(
         now_s,
         (version or state.version).number,
@@ -47,6 +50,7 @@ def encode_change(
         teacher=teacher if teacher != state.review.teacher else None,
         staged_release=staged.release if staged else None,
         stage_verdict=change.stage_verdict,
+        optimizer_summary=summarize_optimizer(learning.optimizer) if version else None,
     )
     parts = {**change.parts, **build_cohort_parts(state, change)}
     if "trusted" in parts and parts["trusted"] != state.log.get_part("trusted"):

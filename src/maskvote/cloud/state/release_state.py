@@ -3,10 +3,11 @@
 import msgspec
 
 from maskvote.model.mask import Publication
+from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.releases import Release
 from maskvote.protocol.stages import Stage
 from maskvote.release.gate import ReleaseState
-from maskvote.training.optimizer import OptimizerState
+from maskvote.training.optimizer import OptimizerState, retract_publication
 
 # The Release that `init --model` was given, if any. Only a rollback to version 0 deploys it.
 INITIAL_RELEASE_PART = "initial_release"
@@ -23,9 +24,13 @@ class ReleaseJob(msgspec.Struct, frozen=True):
     optimizer: OptimizerState
     is_forced: bool = False
 
+    def compute_source(self, settings: TrainingSettings) -> Publication:
+        """Return the mask that the release comes from, and from which the next schedule starts."""
+        return retract_publication(settings, self.optimizer, self.publication)
+
 
 class Candidate(msgspec.Struct, frozen=True):
-    """A computed release, the version's publication that it came from, and the gate's state if deployed."""
+    """A computed release, the result of ReleaseJob.compute_source, and the gate's state if deployed."""
 
     release: Release
     source: Publication

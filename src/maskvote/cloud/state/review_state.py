@@ -11,7 +11,7 @@ These situations change the kinds of round:
 - Labels arrive during labelled rounds: the remaining rounds are divided again.
 - Labels arrive during a review: their sensors use them at once. If the teacher had no labelled round, those
   rounds start now, and another review follows.
-- `rollback` during a review: the teacher is withdrawn. The target becomes the teacher, or the labelled rounds
+- `rollback` during a review: the teacher is withdrawn. The target gives the teacher, or the labelled rounds
   resume from it.
 
 The teacher is in the log and in backups. A sensor downloads it with its first review vote, and its 8 shared
@@ -30,7 +30,7 @@ from maskvote.protocol.registry import ClusterParameters, Fleet
 from maskvote.protocol.review_messages import Teacher
 from maskvote.protocol.round_quorum import MIN_TURNOUT, Turnout
 from maskvote.training.cohort import NO_LEAK_STRATUM, STRATUM_COUNT, UNCONFIRMED_STRATUM
-from maskvote.training.optimizer import create_teacher
+from maskvote.training.optimizer import adopt_retraction, retract_publication
 from maskvote.training.round_counts import RoundCounts, choose_round_counts
 
 # Either may be absent. The second is the index of the last change of the trusted clips.
@@ -132,7 +132,10 @@ def adopt_round_counts(
     updated = update_teacher(settings, result)
     was_due = settings.round_count - settings.review_round_count <= previous.optimizer.step
     if was_due and previous.optimizer.teacher is None and updated.optimizer.teacher is not None:
-        teacher = create_teacher(settings, previous.optimizer, previous.publication)
+        teacher = retract_publication(settings, previous.optimizer, previous.publication)
         optimizer = replace(updated.optimizer, teacher=teacher, risk_sum=previous.optimizer.risk_sum)
-        return replace(updated, optimizer=optimizer)
+        if optimizer.step > teacher.step:  # No review step will apply the teacher's retraction.
+            optimizer = adopt_retraction(settings, previous.optimizer, optimizer)
+        publication = replace(updated.publication, levels=optimizer.levels)
+        return replace(updated, optimizer=optimizer, publication=publication)
     return updated
