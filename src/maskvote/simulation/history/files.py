@@ -21,7 +21,7 @@ from maskvote.simulation.history.records import STORED_ROW, AnyRecord
 
 HISTORY_DIRECTORY_NAME = "history"
 CONTROLLER_NAME = "controller"
-FILE_MAGIC = b"maskvote history 2\n"
+FILE_MAGIC = b"maskvote history 3\n"
 FRAME_HEADER = struct.Struct("<II")
 _STORED_ROW = struct.Struct("<III")
 # Follows the first byte of each record, which is a map that starts with this key.
