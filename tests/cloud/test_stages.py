@@ -5,6 +5,7 @@ from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from maskvote.cloud.api.queries import list_versions
 from maskvote.cloud.api.release_history import describe_release
@@ -255,7 +256,7 @@ def test_release_that_was_deployed_after_the_backup_keeps_its_row_through_a_seco
 
 @pytest.mark.usefixtures("accepts_small_samples")
 def test_first_sensors_to_return_from_an_outage_do_not_decide_alone():
-    cluster = StagedCluster()
+    cluster = StagedCluster(60)  # With 40, some samples have too few reports for any comparison.
     number = cluster.stage_release()
     sample, sleep_s = cluster.wait_for_sample().tolist(), cluster.state.cohort.plan.max_sleep_s
     cluster.scheduler.run_for(3 * sleep_s)
@@ -323,3 +324,29 @@ def test_samples_of_a_large_fleet_are_nested_and_favor_labelled_sensors():
     assert stages.count_stages(fleet) == 2 and set(samples[0]) < set(samples[1])
     assert np.count_nonzero(first.select_sensors(samples[0])) == 2000
     assert np.bincount(strata[samples[0]])[1:].tolist() == [400, 100]
+
+
+def test_leak_clips_that_a_vote_has_used_do_not_count_as_suspect(monkeypatch):
+    """Without imported labels, only the sensors know which batches have leaks."""
+
+    def score_nights(cluster, index):
+        agent, has_leak = cluster.sensors[index].node, bool(cluster.scores.has_leak[index])
+        for number, batch in enumerate(create_batches(np.full(NIGHT_COUNT, 4 * has_leak), FIRST_NIGHT_S, 1)):
+            batch = replace(batch, has_used_leaks=has_leak)
+            if number < agent.journal.next_number:
+                agent.journal.rescore_batch(number, batch, agent.release.number)
+            else:
+                agent.journal.add_batch(batch, agent.release.number)
+        agent.reporter.resend_batches(0)
+
+    monkeypatch.setattr(StagedCluster, "_score_nights", score_nights)
+    cluster = StagedCluster(has_release=False)
+    cluster.wait_for(lambda: cluster.state.release)
+    cluster.wait_for_sensors(cluster.state.release.number)
+    cluster.stage_release(93)
+    sample = cluster.wait_for_sample()
+    quiet_count = np.count_nonzero(~cluster.scores.has_leak[sample])
+    cluster.scheduler.run_for(TIMEOUT_SLEEP_COUNT * cluster.state.cohort.plan.max_sleep_s)
+    comparison = cluster.leader.field.stages.get_comparison()
+    assert (comparison.alarms.sensor_count, comparison.alarms.staged_rate) == (quiet_count, 0)
+    assert comparison.paired_count == len(sample) > quiet_count

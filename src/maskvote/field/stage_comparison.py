@@ -41,13 +41,14 @@ MAX_POSSIBLE_LOSS = 4.0  # in points, of compute_possible_loss
 
 
 class ClipGroup(IntEnum):
-    """The first two have imported labels, and the next two the sensor's own."""
+    """The first two have imported labels, and the next two the sensor's own. PAIRED has every clip."""
 
     NO_LEAK = 0
     LEAK = 1
     OWN_NO_LEAK = 2
     OWN_LEAK = 3
     ALARMS = 4
+    PAIRED = 5
 
 
 COUNTS_SHAPE = len(ClipGroup), 3  # clips, and positives under the deployed and the staged release

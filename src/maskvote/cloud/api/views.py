@@ -38,7 +38,7 @@ class RoundProgress(msgspec.Struct, frozen=True):
 
     Sensors detect with `released_version`. `release_note` says why a later candidate is not released yet.
     The schedule ends with its `review_rounds`. `teacher_version` is None unless the open round is one.
-    Only a sample has `staged_version`; with `is_stage_overdue`, its stage has no verdict after the timeout.
+    Only a sample has `staged_version`; with `is_stage_overdue`, its stage needs the operator's decision.
     `retraining_note` says what starts the next schedule, and is empty if only an operator does.
     While trusted clips are missing, a release from few labelled voters awaits approval.
     """

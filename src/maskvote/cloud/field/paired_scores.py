@@ -40,12 +40,15 @@ def count_paired_clips(
     counts = np.zeros(COUNTS_SHAPE, np.int64)
     for (stored, _), value in zip(batches, find_batch_labels(labels, batches), strict=True):
         pair, clip_count = (deployed[stored], stored.batch), stored.batch.clip_count
+        positive_counts = [min(batch.positive_count, clip_count) for batch in pair]
+        counts[ClipGroup.PAIRED] += clip_count, *positive_counts
         if value:
             group = ClipGroup.LEAK if value == LabelValue.LEAK else ClipGroup.NO_LEAK
-            counts[group] += clip_count, *(min(batch.positive_count, clip_count) for batch in pair)
+            counts[group] += clip_count, *positive_counts
         else:
             _add_own_outcomes(counts, *pair)
-        if value != LabelValue.LEAK and not any(any(batch.outcomes[1::2]) for batch in pair):
+        has_own_leaks = any(batch.has_used_leaks or any(batch.outcomes[1::2]) for batch in pair)
+        if value != LabelValue.LEAK and not has_own_leaks:
             counts[ClipGroup.ALARMS] += clip_count, *map(_count_suspect_clips, pair)
     return counts
 

@@ -8,6 +8,7 @@ import struct
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -23,10 +24,10 @@ ORIGIN, IS_UNCONFIRMED, TIME = 0, -2, -1
 # The other columns of an anchor, which is a report's arrival or a token
 BOOT, MINUTES = 1, 2
 ANCHOR_KEY_LENGTH, ANCHOR_COLUMN_COUNT = 3, 5
-# The other columns of a batch. Four outcomes follow IS_UNCERTAIN, and TIME is its first arrival.
+# The other columns of a batch. Four outcomes follow FLAGS, and TIME is its first arrival.
 NUMBER, SOURCE, START_BOOT, START_MINUTES, END_BOOT, END_MINUTES, CLIP_COUNT = range(1, 8)
 DECLARED_START_S, DECLARED_END_S, CLOCK_MINUTES = range(8, 11)
-RELEASE, REVISION, SCORE_BIN, POSITIVE_COUNT, IS_UNCERTAIN = range(11, 16)
+RELEASE, REVISION, SCORE_BIN, POSITIVE_COUNT, FLAGS = range(11, 16)
 BATCH_KEY_LENGTH, BATCH_COLUMN_COUNT = 11, 22
 # The other columns of an archived batch, whose NUMBER is as above
 JOURNAL_ID, EARLIEST_S, LATEST_S, SPAN_S = 0, 2, 3, 4
@@ -50,6 +51,13 @@ _PREVIOUS_PREDICTORS = (
 _BATCH_PREDICTORS = (*_PREVIOUS_PREDICTORS, (TIME, END_MINUTES))
 _ANCHOR_PREDICTORS = ((TIME, MINUTES),)
 _ARCHIVE_PREDICTORS = ((LATEST_S, EARLIEST_S), (LATEST_S, SPAN_S))
+
+
+class BatchFlag(IntEnum):
+    """The bits of the column FLAGS, which are the Batch fields of these names."""
+
+    IS_UNCERTAIN = 1
+    HAS_USED_LEAKS = 2
 
 
 class Origin(NamedTuple):
