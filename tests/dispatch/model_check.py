@@ -21,7 +21,7 @@ from maskvote.field.nights import THRESHOLD_BIN
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 from tests.dispatch.dispatch_harness import format_day
-from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
+from tests.dispatch.model_cluster import ROLLOUT_THRESHOLD, ModelCluster, patch_cloud_nodes
 from tests.dispatch.reference_model import AlarmName, FleetModel, Night, RefusedError, Repair
 from tests.field.alarm_harness import get_time_s
 
@@ -30,7 +30,8 @@ OPERATION_WEIGHTS = {
     "night": 28,
     "pause_recordings": 1,
     "rescore": 5,
-    "threshold": 3,
+    "threshold": 4,
+    "rollout": 2,
     "revocation": 2,
     "import": 3,
     "acknowledge": 2,
@@ -128,7 +129,7 @@ class ModelCheck:
                 create_batch(letter, number, h) for h in (clips_h[:split], clips_h[split:]) if h
             ]
             times_h = 24 * number + clips_h[0], 24 * number + clips_h[-1]
-            nights.append(Night(number, SCORES[letter], letter == "?", *times_h))
+            nights.append(Night(number, SCORES[letter], letter == "?", *times_h, script.release))
         if len(nights) == 1 and len(script.batches) == first_number + 2 and self.transport.random() < 0.5:
             last_batch = script.batches.pop()
             self.cluster.run_fetch(sensor, first_number)
@@ -160,6 +161,7 @@ class ModelCheck:
     def rescore_nights(self, sensor, letters):
         recorder, script = self.recorders[sensor], self.cluster.scripts[sensor]
         self.cluster.deploy_release()
+        self.cluster.scheduler.run_for(3)  # During a rollout, the nodes score the trusted clips.
         script.release = self.cluster.take_snapshot().release_number
         first_numbers = recorder.first_batches[-len(letters) :]
         stop_numbers = [*first_numbers[1:], len(script.batches)]
@@ -171,9 +173,15 @@ class ModelCheck:
                     batch, score_bin=scored.score_bin, positive_count=positive_count, is_uncertain=False
                 )
         self.cluster.run_fetch(sensor, first_numbers[0])
-        self.model.sensors[sensor].rescore_nights([SCORES[letter] for letter in letters])
+        self.model.sensors[sensor].rescore_nights([SCORES[letter] for letter in letters], script.release)
+
+    def run_rollout(self):
+        self.cluster.start_rollout()
+        for model in self.model.sensors:
+            model.set_threshold(model.threshold, ROLLOUT_THRESHOLD)
 
     def run_threshold(self):
+        """A derived rule ends a rollout."""
         self.cluster.set_threshold(threshold := self.random.choice(THRESHOLDS))
         for model in self.model.sensors:
             model.set_threshold(threshold)

@@ -11,13 +11,14 @@ from msgspec.structs import replace
 from maskvote.cloud.dispatch import verdicts
 from maskvote.cloud.dispatch.event_stream import EventStream
 from maskvote.cloud.field import calibration, monitor
-from maskvote.cloud.field.tables import POLICY_PART, get_alarm_policy
+from maskvote.cloud.field.tables import POLICY_PART, TrustedScores, get_alarm_policy
 from maskvote.cloud.reports.backup_pages import export_pages, merge_pages
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
+from maskvote.field import operating_point
 from maskvote.field.labels import get_label_values, resolve_labels
 from maskvote.field.night_calendar import DAY_S
-from maskvote.field.nights import THRESHOLD_BIN
+from maskvote.field.nights import RULE_NIGHT_COUNT, THRESHOLD_BIN, AlarmRule
 from maskvote.protocol.field_messages import LabelValue
 from tests.dispatch.dispatch_harness import DispatchCluster
 from tests.dispatch.reference_model import GROUP_RADIUS_M, AlarmName
@@ -26,6 +27,8 @@ from tests.reports.report_harness import restart_machines
 
 SWEEP_INTERVAL_S = 1.0  # of the fleet and of the closed alarms; shorter than in production, for speed
 SETTLING_TIME_S = 4.5  # a reading of the clocks, two sweeps, and an exchange of the tables
+ROLLOUT_THRESHOLD = 12  # the highest threshold that the trusted clips allow
+LARGE_FLEET_SETTING = 2.0  # with which two sensors have rollouts, as a large fleet does
 TABLES_AFTER_RELEASE_0_4 = ("alarm_checkpoints",)
 
 
@@ -33,11 +36,13 @@ TABLES_AFTER_RELEASE_0_4 = ("alarm_checkpoints",)
 def patch_cloud_nodes():
     """Enclose each use of a ModelCluster in it. The threshold is an input, so no derivation changes it."""
 
-    def derive_policy(policy, histories, districts, district_count, labels, model, *_):
-        return replace(policy, release_number=model.version)
+    def score_trusted_clips(model, _):
+        return TrustedScores(model.version, bytes([THRESHOLD_BIN + ROLLOUT_THRESHOLD + 1] * 50), b"")
 
     with (
-        patch.object(calibration, "derive_policy", derive_policy),
+        patch.object(calibration.Calibrator, "_start_due_job", lambda *_: None),
+        patch.object(calibration, "score_trusted_clips", score_trusted_clips),
+        patch.object(operating_point, "can_resolve_rate", lambda _, setting: setting == LARGE_FLEET_SETTING),
         patch.object(monitor, "SWEEP_INTERVAL_S", SWEEP_INTERVAL_S),
         patch.object(verdicts, "SWEEP_INTERVAL_S", SWEEP_INTERVAL_S),
     ):
@@ -140,11 +145,22 @@ class ModelCluster(DispatchCluster):
 
     def set_threshold(self, threshold):
         """Commit the rule, as the leader does after a derivation."""
+        rule = AlarmRule(THRESHOLD_BIN + threshold, RULE_NIGHT_COUNT)
+        self._commit_policy(rule=rule, false_alarms_per_1000=0.1, release_number=self._get_release_number())
 
+    def start_rollout(self):
+        """It lasts until `set_threshold`."""
+        if not self.take_snapshot().policy.rule.is_provisional:
+            number = self._get_release_number()
+            self._commit_policy(false_alarms_per_1000=LARGE_FLEET_SETTING, release_number=number)
+        self.deploy_release()
+
+    def _get_release_number(self):
+        return self.take_snapshot().release_number or 0
+
+    def _commit_policy(self, **changes):
         def build_change(state):
-            policy = get_alarm_policy(state)
-            rule = replace(policy.rule, threshold_bin=THRESHOLD_BIN + threshold)
-            return Change({POLICY_PART: replace(policy, rule=rule)})
+            return Change({POLICY_PART: replace(get_alarm_policy(state), **changes)})
 
         results = []
         self.leader.submit_change(build_change, results.append)

@@ -28,6 +28,7 @@ class Night:
     is_uncertain: bool
     first_clip_h: int
     last_clip_h: int
+    release: int = 0
 
 
 class LabelRange(NamedTuple):
@@ -90,36 +91,31 @@ class SensorModel:
     now_h: int = 0
     contact_h: int = 0
     threshold: int = 0
-    is_provisional: bool = False  # The threshold is that of a rollout, which ends no alarm.
+    rollout_threshold: int | None = None  # replaces `threshold` for the start of alarms, and ends none
     is_revoked: bool = False
     is_silence_closed: bool = False
     nights: list[Night] = field(default_factory=list)
     alarms: list[Alarm] = field(default_factory=list)
     history: list[tuple[int, str]] = field(default_factory=list)  # without revocations and silences
     writes: list[list[LabelRange]] = field(default_factory=list)  # of imports and visits, oldest first
-    event_night: int = -NEVER  # has caused the last event, with the current scores
+    event_night: Night = Night(-NEVER, 0, False, 0, 0)  # has caused the last event, with its scores then
+    final_count: int = 0  # of the first nights, which are never evaluated again
 
     def report_nights(self, nights):
-        """Each night is evaluated once, in order, with the scores and the threshold of its arrival."""
         self.contact_h, self.is_silence_closed = self.now_h, False
-        for night in nights:
-            self.nights.append(night)
-            self._evaluate_latest_night()
-        self._update_verdicts()
+        self.nights += nights
+        self._evaluate_nights()
 
-    def rescore_nights(self, scores):
-        """A new release scores the last nights. Only the latest one is evaluated again."""
-        start = len(self.nights) - len(scores)
-        pairs = zip(self.nights[start:], scores, strict=True)
-        self.nights[start:] = [replace(night, score=score, is_uncertain=False) for night, score in pairs]
-        self.contact_h, self.event_night = self.now_h, -NEVER
-        self._evaluate_latest_night()
-        self._update_verdicts()
+    def rescore_nights(self, scores, release):
+        """A new release scores the last nights."""
+        for index, score in enumerate(scores, len(self.nights) - len(scores)):
+            self.nights[index] = replace(self.nights[index], score=score, is_uncertain=False, release=release)
+        self.contact_h = self.now_h
+        self._evaluate_nights()
 
-    def set_threshold(self, threshold):
-        self.threshold = threshold
-        self._evaluate_latest_night()
-        self._update_verdicts()
+    def set_threshold(self, threshold, rollout_threshold=None):
+        self.threshold, self.rollout_threshold = threshold, rollout_threshold
+        self._evaluate_nights()
 
     def set_revoked(self, is_revoked):
         """A revocation shows an open alarm as ended, until the reinstatement."""
@@ -127,8 +123,7 @@ class SensorModel:
         for alarm in self.alarms[-1:]:
             if alarm.state != "clear":
                 alarm.ended_h, alarm.ended_tick = (self.now_h, next(_ticks)) if is_revoked else (NEVER, NEVER)
-        self._evaluate_latest_night()
-        self._update_verdicts()
+        self._evaluate_nights()
 
     def import_labels(self, first_day, last_day, label):
         self.writes.append([LabelRange(24 * first_day, 24 * last_day + 24, label)])
@@ -183,40 +178,58 @@ class SensorModel:
         visit.labels.clear()
         return visit
 
-    def _evaluate_latest_night(self):
-        if not self.nights or self.is_revoked:
-            return
-        alarm, latest = self.alarms[-1] if self.alarms else None, self.nights[-1]
-        state = alarm.state if alarm else "clear"
-        nights = [night for night in self.nights if state != "clear" or night.number > self.event_night][-16:]
+    def _evaluate_nights(self):
+        """Nights are evaluated in order. Only the latest one, and those of a rollout, are evaluated again."""
+        if not self.is_revoked:
+            for count in range(self.final_count + 1, len(self.nights) + 1):
+                if self.nights[count - 1].number >= self.event_night.number:
+                    self._evaluate_last_night(self.nights[:count])
+            if self.rollout_threshold is None:
+                self.final_count = max(0, len(self.nights) - 1)
+        self._update_verdicts()
+
+    def _evaluate_last_night(self, nights):
+        """Nights that have ended an alarm start none, and no night ends its own, until they are rescored."""
+        alarm, latest = self.alarms[-1] if self.alarms else None, nights[-1]
+        state, is_rescored = alarm.state if alarm else "clear", latest.release > self.event_night.release
+        if state == "clear" and not is_rescored:
+            nights = [night for night in nights if night.number > self.event_night.number]
+        nights = nights[-16:]
         runs = [nights[start:] for start in range(len(nights))]  # longest first
         leak_run = next((run for run in runs if len(run) >= 3 and self._is_leak_run(run)), None)
         suspect_run = next((run for run in runs if not any(map(self._is_below_threshold, run))), [])
         quiet_run = next((run for run in runs if all(map(self._is_below_threshold, run))), [])
-        can_end = len(quiet_run) >= 2 and latest.number > self.event_night and not self.is_provisional
+        is_new = latest.number > self.event_night.number or is_rescored
+        can_end = len(quiet_run) >= 2 and is_new and self.rollout_threshold is None
         if state != "leak" and leak_run:
-            self._raise_alarm("leak", leak_run[0])
+            self._raise_alarm("leak", leak_run[0], latest)
         elif state == "clear" and len(suspect_run) >= 3:
-            self._raise_alarm("uncertain", suspect_run[0])
+            self._raise_alarm("uncertain", suspect_run[0], latest)
         elif can_end and (state == "uncertain" or (state == "leak" and latest.score <= 0)):
             alarm.state, alarm.end_night, alarm.clear_night = "clear", quiet_run[0].number, latest.number
-            alarm.ended_h, alarm.ended_tick, self.event_night = self.now_h, next(_ticks), latest.number
+            alarm.ended_h, alarm.ended_tick, self.event_night = self.now_h, next(_ticks), latest
             self.history.append((alarm.number, "clear"))
 
+    def _get_start_threshold(self):
+        return (
+            self.threshold if self.rollout_threshold is None else max(self.threshold, self.rollout_threshold)
+        )
+
     def _is_below_threshold(self, night):
-        return not night.is_uncertain and night.score <= self.threshold
+        return not night.is_uncertain and night.score <= self._get_start_threshold()
 
     def _is_leak_run(self, run):
-        limit = self.threshold - max(self.threshold, 0) * (min(len(run), 14) - 3) ** 2 // 11**2
+        threshold = self._get_start_threshold()
+        limit = threshold - max(threshold, 0) * (min(len(run), 14) - 3) ** 2 // 11**2
         return all(not night.is_uncertain and night.score > limit for night in run)
 
-    def _raise_alarm(self, state, first_night):
+    def _raise_alarm(self, state, first_night, last_night):
         """A run that includes the night that has ended the last alarm reopens it."""
         if not self.alarms or first_night.number > self.alarms[-1].clear_night:
             self.alarms.append(Alarm(len(self.alarms) + 1, first_night, next(_ticks)))
         alarm = self.alarms[-1]
         alarm.state = alarm.raised_state = state
-        alarm.raised_night = self.event_night = self.nights[-1].number
+        alarm.raised_night, self.event_night = last_night.number, last_night
         alarm.has_been_leak |= state == "leak"
         alarm.end_night = alarm.clear_night = alarm.ended_h = alarm.ended_tick = NEVER
         self.history.append((alarm.number, state))

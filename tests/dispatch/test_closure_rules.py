@@ -33,9 +33,12 @@ def list_actions(cluster):
     return [table.read_action(index).kind.name.lower() for index in range(len(table.rows))]
 
 
-def test_a_leak_above_a_negative_threshold_reopens_and_gets_no_no_leak_label(cluster):
+@pytest.mark.parametrize("is_rollout", [False, True])
+def test_a_leak_above_a_negative_threshold_reopens_and_gets_no_no_leak_label(cluster, is_rollout):
     cluster.set_threshold(-16)
     report_nights(cluster, "NNNN", 1)
+    if is_rollout:
+        cluster.start_rollout()
     cluster.close_alarms("0-1", repaired=format_day(0, 14))
     assert cluster.list_ranges() == [("leak", -60, 14)]
     report_nights(cluster, "N", 2)
