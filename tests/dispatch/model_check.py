@@ -177,14 +177,12 @@ class ModelCheck:
 
     def run_rollout(self):
         self.cluster.start_rollout()
-        for model in self.model.sensors:
-            model.set_threshold(model.threshold, ROLLOUT_THRESHOLD)
+        self.model.set_threshold(self.model.sensors[0].threshold, ROLLOUT_THRESHOLD)
 
     def run_threshold(self):
         """A derived rule ends a rollout."""
         self.cluster.set_threshold(threshold := self.random.choice(THRESHOLDS))
-        for model in self.model.sensors:
-            model.set_threshold(threshold)
+        self.model.set_threshold(threshold)
         return threshold
 
     def run_revocation(self):

@@ -20,6 +20,7 @@ from maskvote.field.labels import get_label_values, resolve_labels
 from maskvote.field.night_calendar import DAY_S
 from maskvote.field.nights import RULE_NIGHT_COUNT, THRESHOLD_BIN, AlarmRule
 from maskvote.protocol.field_messages import LabelValue
+from maskvote.simulation.deterministic import deployment
 from tests.dispatch.dispatch_harness import DispatchCluster
 from tests.dispatch.reference_model import GROUP_RADIUS_M, AlarmName
 from tests.field.alarm_harness import MIDNIGHT_S, get_time_s
@@ -43,6 +44,7 @@ def patch_cloud_nodes():
         patch.object(calibration.Calibrator, "_start_due_job", lambda *_: None),
         patch.object(calibration, "score_trusted_clips", score_trusted_clips),
         patch.object(operating_point, "can_resolve_rate", lambda _, setting: setting == LARGE_FLEET_SETTING),
+        patch.object(deployment, "CLOUD_CONFIG", replace(deployment.CLOUD_CONFIG, election_timeout_s=3.0)),
         patch.object(monitor, "SWEEP_INTERVAL_S", SWEEP_INTERVAL_S),
         patch.object(verdicts, "SWEEP_INTERVAL_S", SWEEP_INTERVAL_S),
     ):

@@ -14,7 +14,7 @@ NEVER = 10**9  # a night, an hour or a tick
 CONTACT_TIMEOUT_H, SCORE_TIMEOUT_H, CLOSURE_LIFETIME_H, MAX_GAP_H = 48, 72, 30 * 24, 15 * 24
 GROUP_RADIUS_M = 200
 
-_ticks = count()  # orders the starts, ends and closures of all alarms
+_ticks = count()  # one for each report and command; the events that it causes are simultaneous
 
 
 class RefusedError(Exception):
@@ -104,18 +104,18 @@ class SensorModel:
     def report_nights(self, nights):
         self.contact_h, self.is_silence_closed = self.now_h, False
         self.nights += nights
-        self._evaluate_nights()
+        self._evaluate_nights(next(_ticks))
 
     def rescore_nights(self, scores, release):
         """A new release scores the last nights."""
         for index, score in enumerate(scores, len(self.nights) - len(scores)):
             self.nights[index] = replace(self.nights[index], score=score, is_uncertain=False, release=release)
         self.contact_h = self.now_h
-        self._evaluate_nights()
+        self._evaluate_nights(next(_ticks))
 
-    def set_threshold(self, threshold, rollout_threshold=None):
+    def set_threshold(self, threshold, rollout_threshold, tick):
         self.threshold, self.rollout_threshold = threshold, rollout_threshold
-        self._evaluate_nights()
+        self._evaluate_nights(tick)
 
     def set_revoked(self, is_revoked):
         """A revocation shows an open alarm as ended, until the reinstatement."""
@@ -123,7 +123,7 @@ class SensorModel:
         for alarm in self.alarms[-1:]:
             if alarm.state != "clear":
                 alarm.ended_h, alarm.ended_tick = (self.now_h, next(_ticks)) if is_revoked else (NEVER, NEVER)
-        self._evaluate_nights()
+        self._evaluate_nights(next(_ticks))
 
     def import_labels(self, first_day, last_day, label):
         self.writes.append([LabelRange(24 * first_day, 24 * last_day + 24, label)])
@@ -178,17 +178,17 @@ class SensorModel:
         visit.labels.clear()
         return visit
 
-    def _evaluate_nights(self):
+    def _evaluate_nights(self, tick):
         """Nights are evaluated in order. Only the latest one, and those of a rollout, are evaluated again."""
         if not self.is_revoked:
-            for count in range(self.final_count + 1, len(self.nights) + 1):
-                if self.nights[count - 1].number >= self.event_night.number:
-                    self._evaluate_last_night(self.nights[:count])
+            for stop in range(self.final_count + 1, len(self.nights) + 1):
+                if self.nights[stop - 1].number >= self.event_night.number:
+                    self._evaluate_last_night(self.nights[:stop], tick)
             if self.rollout_threshold is None:
                 self.final_count = max(0, len(self.nights) - 1)
         self._update_verdicts()
 
-    def _evaluate_last_night(self, nights):
+    def _evaluate_last_night(self, nights, tick):
         """Nights that have ended an alarm start none, and no night ends its own, until they are rescored."""
         alarm, latest = self.alarms[-1] if self.alarms else None, nights[-1]
         state, is_rescored = alarm.state if alarm else "clear", latest.release > self.event_night.release
@@ -202,12 +202,12 @@ class SensorModel:
         is_new = latest.number > self.event_night.number or is_rescored
         can_end = len(quiet_run) >= 2 and is_new and self.rollout_threshold is None
         if state != "leak" and leak_run:
-            self._raise_alarm("leak", leak_run[0], latest)
+            self._raise_alarm("leak", leak_run[0], latest, tick)
         elif state == "clear" and len(suspect_run) >= 3:
-            self._raise_alarm("uncertain", suspect_run[0], latest)
+            self._raise_alarm("uncertain", suspect_run[0], latest, tick)
         elif can_end and (state == "uncertain" or (state == "leak" and latest.score <= 0)):
             alarm.state, alarm.end_night, alarm.clear_night = "clear", quiet_run[0].number, latest.number
-            alarm.ended_h, alarm.ended_tick, self.event_night = self.now_h, next(_ticks), latest
+            alarm.ended_h, alarm.ended_tick, self.event_night = self.now_h, tick, latest
             self.history.append((alarm.number, "clear"))
 
     def _get_start_threshold(self):
@@ -223,10 +223,10 @@ class SensorModel:
         limit = threshold - max(threshold, 0) * (min(len(run), 14) - 3) ** 2 // 11**2
         return all(not night.is_uncertain and night.score > limit for night in run)
 
-    def _raise_alarm(self, state, first_night, last_night):
+    def _raise_alarm(self, state, first_night, last_night, tick):
         """A run that includes the night that has ended the last alarm reopens it."""
         if not self.alarms or first_night.number > self.alarms[-1].clear_night:
-            self.alarms.append(Alarm(len(self.alarms) + 1, first_night, next(_ticks)))
+            self.alarms.append(Alarm(len(self.alarms) + 1, first_night, tick))
         alarm = self.alarms[-1]
         alarm.state = alarm.raised_state = state
         alarm.raised_night, self.event_night = last_night.number, last_night
@@ -326,6 +326,11 @@ class FleetModel:
         for sensor in self.sensors:
             sensor.now_h = now_h
 
+    def set_threshold(self, threshold, rollout_threshold=None):
+        tick = next(_ticks)
+        for sensor in self.sensors:
+            sensor.set_threshold(threshold, rollout_threshold, tick)
+
     def list_names(self):
         pairs = enumerate(self.sensors)
         return [AlarmName(index, alarm.number) for index, sensor in pairs for alarm in sensor.alarms]
@@ -340,7 +345,7 @@ class FleetModel:
         members = [name]
         for member in members:
             members += [n for n in self.list_names() if n not in members and self._is_linked(member, n)]
-        return sorted(members, key=lambda member: self.get_alarm(member).opened_tick)
+        return sorted(members, key=lambda member: (self.get_alarm(member).opened_tick, member))
 
     def run_command(self, verb, name, is_group, outcome=None, repair=None):
         """`verb` is acknowledge, close or reopen. The command changes all of its alarms, or none."""
@@ -384,4 +389,4 @@ class FleetModel:
         stop_ticks = [alarm.ended_tick for alarm in alarms]
         stop_ticks += [alarm.visits[-1].first_tick for alarm in alarms if alarm.status == "closed"]
         is_near = first is not second and abs(first.position_m - second.position_m) <= GROUP_RADIUS_M
-        return is_near and max(alarm.opened_tick for alarm in alarms) < min(stop_ticks)
+        return is_near and max(alarm.opened_tick for alarm in alarms) <= min(stop_ticks)

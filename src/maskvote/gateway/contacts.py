@@ -12,6 +12,8 @@ from maskvote.runtime.store import scan_intact_rows
 CONTACT_TABLE = "sensor_contacts"
 CONTACT_RESOLUTION_S = 6 * 3600
 WRITE_DELAY_S = 1.0  # The next fetch replaces a lost contact, so no reply waits for its sync.
+# No page has this cursor. It exceeds all others, so it wins the cloud's merge with a row of the same second.
+UNCONFIRMED_LABEL_CURSOR = 2**32 - 1
 
 _CONTACT = struct.Struct("<IIII")  # one CONTACT_ROW
 
@@ -58,6 +60,17 @@ class ContactLog:
         self._recent_sensors.add(sensor)
         contact_s = max(now_s, contact_s + 1) if is_recent else now_s  # The cloud keeps the later row.
         self._set_row(sensor, _CONTACT.pack(sensor, contact_s, held_release, label_cursor))
+
+    def record_label_page(self, sensor: int) -> None:
+        """Call it after `record_fetch`, if the reply has a label page. Only the next fetch confirms a cursor.
+
+        The cursor 0 stays: it means that the sensor holds no page, which never counts as a delivery.
+        """
+        _, contact_s, held_release, label_cursor = _CONTACT.unpack(self.rows[sensor])
+        if label_cursor:
+            self._recent_sensors.add(sensor)
+            contact_s = max(contact_s, self.get_time_s())
+            self._set_row(sensor, _CONTACT.pack(sensor, contact_s, held_release, UNCONFIRMED_LABEL_CURSOR))
 
     def record_device(self, sensor: int, section: bytes) -> None:
         """Call it after `record_fetch`. A malformed `section` is ignored, so the fetch gets its reply."""

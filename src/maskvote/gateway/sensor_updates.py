@@ -215,8 +215,11 @@ class UpdateCache:
         if not request.supports_sections or request.key_generation > key_set.generation:
             return {}
         page = self._intake.reports.find_label_page(sensor_index, request.label_cursor, key_set.generation)
-        sections = {} if page is None else {Section.LABEL_PAGE: page}
-        if sections and request.key_generation < key_set.generation:
+        if page is None:
+            return {}
+        self._intake.reports.contacts.record_label_page(sensor_index)
+        sections = {Section.LABEL_PAGE: page}
+        if request.key_generation < key_set.generation:
             sections[Section.KEY_SET] = updates.encode_key_set(key_set)
         return sections
 

@@ -242,5 +242,5 @@ def test_a_clusters_alarm_and_silence_follow_the_time(relay, page):
         assert name == cluster.sensors[0].name
         return int(night_count), [row[-1] for row in read_table(page, "silent")].count("no radio contact")
 
-    assert list(map(show_snapshot, range(3))) == [(4, 0), (4, 0), (4, 2)]
+    assert list(map(show_snapshot, range(3))) == [(4, 0), (4, 0), (4, 3)]
     assert read_table(page, "alarms")[0][2] == "leak, no radio contact"

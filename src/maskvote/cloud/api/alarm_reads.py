@@ -62,11 +62,11 @@ class AlarmReader:
         districts = self._node.state.next_fleet.get_districts()
 
         def build_page() -> Page[Iterator[views.AlarmEventRow]]:
-            order = alarm_queries.sort_alarm_events(snapshot)
+            order, keys = alarm_queries.order_alarm_events(snapshot)
             sensors, is_selected = snapshot.events[0][order], np.ones(len(order), np.bool_)
             for value, column in ((selection.sensor, sensors), (selection.district, districts[sensors])):
                 is_selected &= True if value is None else column == value
-            rows, next_cursor = page.select_last_rows(np.flatnonzero(is_selected))
+            rows, next_cursor = page.select_last_rows(keys[is_selected])
             return Page(alarm_queries.list_alarm_events(snapshot, order[is_selected][rows]), next_cursor)
 
         return await asyncio.to_thread(build_page)

@@ -21,7 +21,7 @@ from maskvote.cloud.node import CloudNode
 from maskvote.cloud.state.sites import get_sites
 from maskvote.field.labels import get_label_values, resolve_labels
 from maskvote.field.nights import get_score_margin
-from maskvote.protocol.field_messages import LABEL_ROW, Rows
+from maskvote.protocol.field_messages import Rows
 from maskvote.recordings.tables import normalize_identifier
 
 EVENT_PARAMETERS, SENSOR_PARAMETERS = ("after", "limit", "group_radius_m"), ("id", "group_radius_m")
@@ -55,9 +55,7 @@ class EventReader:
         events = await asyncio.to_thread(stream.list_sensor_events, sensor, radius_m)
         votes = await queries.trace_votes(node.state, name, SHOWN_VOTE_COUNT)
         is_active = sensor < node.state.fleet.sensor_count  # Its enrollment may await the next version.
-        labels = resolve_labels(
-            node.field.deriver.labels.read_rows(sensor) if is_active else np.zeros(0, LABEL_ROW)
-        )
+        labels = resolve_labels(node.field.deriver.labels.read_rows(sensor))
         columns = *get_sites(node.state).list_columns(sensors), *list_health_columns(node.reports, sensors)
         fields: dict[str, Any] = dict(zip(_COLUMN_FIELDS, (column[0] for column in columns), strict=True))
         return views.SensorDetails(

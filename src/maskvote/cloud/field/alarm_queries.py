@@ -1,6 +1,7 @@
 """The history of the alarms, and their labels."""
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,13 +13,30 @@ from maskvote.field.labels import resolve_labels
 from maskvote.field.nights import AlarmState
 from maskvote.protocol.field_messages import MAX_TIME_S, LabelValue, Rows
 
+# With a time of 32 bits, an event's key fits the 63 bits of a page's cursor.
+SENSORS_PER_SECOND, KEYS_PER_SENSOR = 2**24, 2**7
 
-def sort_alarm_events(snapshot: FieldSnapshot) -> NDArray[np.intp]:
-    """Return the indexes of `snapshot.events` by time. Each sensor's stay in order, whatever clocks said."""
+
+class OrderedEvents(NamedTuple):
+    """`indexes` are of `snapshot.events`. `keys` ascend strictly, and no other sensor's event changes one."""
+
+    indexes: NDArray[np.intp]
+    keys: NDArray[np.int64]
+
+
+def order_alarm_events(snapshot: FieldSnapshot) -> OrderedEvents:
+    """Order the events by time, and then by sensor. Each sensor's stay in order, whatever clocks said."""
     sensors, events = snapshot.events
     order = np.lexsort((events["sequence"], sensors))
     times_s = np.maximum.accumulate(sensors[order] << 32 | events["logged_s"][order]) & MAX_TIME_S
-    return order[np.argsort(times_s, kind="stable")]
+    keys = (times_s * SENSORS_PER_SECOND + sensors[order]) * KEYS_PER_SENSOR
+    by_key, positions = np.argsort(keys, kind="stable"), np.arange(len(keys))
+    # Equal keys become consecutive ones.
+    return OrderedEvents(order[by_key], np.maximum.accumulate(keys[by_key] - positions) + positions)
+
+
+def sort_alarm_events(snapshot: FieldSnapshot) -> NDArray[np.intp]:
+    return order_alarm_events(snapshot).indexes
 
 
 def list_alarm_events(snapshot: FieldSnapshot, order: NDArray[np.intp]) -> Iterator[views.AlarmEventRow]:

@@ -27,18 +27,22 @@ class SensorRowIndex:
 
     def get_latest_entries(self) -> NDArray[np.uint32]:
         """Return the entry of each sensor's last row, or 0."""
-        if self._commit_index != self._state.log.commit_index:
-            self._commit_index = self._state.log.commit_index
-            self._update_chunks()
-        return self._latest_entries[: self._state.fleet.sensor_count]
+        return self._get_all_entries()[: self._state.fleet.sensor_count]
 
     def read_rows(self, sensor: int) -> Rows:
+        """The enrollment of `sensor` may await the next version."""
         parts = []
-        for rows, keys, entry_keys in self._chunks.values() if self.get_latest_entries()[sensor] else ():
+        for rows, keys, entry_keys in self._chunks.values() if self._get_all_entries()[sensor] else ():
             starts, stops = (keys.searchsorted(entry_keys + index) for index in (sensor, sensor + 1))
             ranges = zip(starts[starts < stops].tolist(), stops[starts < stops].tolist(), strict=True)
             parts += [rows[start:stop].tobytes() for start, stop in ranges]
         return np.frombuffer(b"".join(parts), self._table.row_type)
+
+    def _get_all_entries(self) -> NDArray[np.uint32]:
+        if self._commit_index != self._state.log.commit_index:
+            self._commit_index = self._state.log.commit_index
+            self._update_chunks()
+        return self._latest_entries
 
     def _update_chunks(self) -> None:
         log, held, sensor_count = self._state.log, self._chunks, self._state.next_fleet.sensor_count
