@@ -1,4 +1,4 @@
-"""Known issues of reports that reach the cloud late. Each has a control in which they arrive in time."""
+"""Reports that reach the cloud late. Each case has a control in which they arrive in time."""
 
 import pytest
 
@@ -22,7 +22,7 @@ def test_late_nights_add_their_alarm_to_the_history(first_numbers):
     assert [event.split()[1] for event in cluster.list_history()] == ["leak", "clear", "leak"]
 
 
-@pytest.mark.parametrize("backlog_count", [0, pytest.param(BACKLOG_COUNT, marks=known_issue)])
+@pytest.mark.parametrize("backlog_count", [0, BACKLOG_COUNT])
 def test_labels_overtake_a_backlog(backlog_count):
     """A batch gets its label only once the cloud has it."""
     cluster = AlarmCluster()

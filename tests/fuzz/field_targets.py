@@ -49,8 +49,11 @@ def check_field_reports(data):
             table.delete_row(0)
     foreign_contact = cluster.take_snapshot().contacts[1].copy()
     forwarded = [backhaul.ForwardedReport(0, 0, 0, part, flag) for flag in (True, False) for part in parts]
-    upload = backhaul.ReportUpload(0, backhaul.QueueCursor(), forwarded, parts[0], True)
-    cluster.leader.reports._uploads._store_upload(0, upload)
+    uploads, time_s = cluster.leader.reports._uploads, int(cluster.leader.reports.clock.get_time_s())
+    attempt = uploads._sessions[0].attempt
+    uploads.handle_upload(
+        0, backhaul.ReportUpload(attempt, backhaul.QueueCursor(), forwarded, parts[0], True, b"", time_s)
+    )
     cluster.scheduler.run_for(0.1)
     snapshot = cluster.take_snapshot()
     assert snapshot.contacts[1] == foreign_contact

@@ -119,3 +119,20 @@ def test_reports_that_a_gateway_holds_through_several_rotations_are_stored():
         seal_missing_keys(cluster)
     cluster.gateways[0].boot()
     cluster.wait_for_numbers(range(5))
+
+
+def test_an_earlier_keys_report_that_arrives_late_fills_a_gap_and_changes_nothing_else():
+    cluster, old_key = ReportCluster(gateway_count=5, sensor_count=5), derive_report_key(0)
+    cluster.submit_report(create_report(0, 2))
+    cluster.gateways[0].kill()
+    cluster.run_command(commands.RotateSensorKeys(["sensor-0"]), is_immediate=True)
+    seal_missing_keys(cluster)
+    cluster.submit_report(create_report(2), gateway=1, key=derive_report_key(0, 1))
+    cluster.wait_for_numbers([2])
+    cluster.gateways[0].boot()
+    cluster.wait_for_numbers(range(3))
+    cluster.get_relay(1)._get_key_generation = lambda _: 0
+    forged = replace(create_report(0, 3, score_bin=255, release=9), stamp=Stamp(1, 3))
+    cluster.submit_report(forged, gateway=1, key=old_key)
+    cluster.scheduler.run_for(5)
+    assert [stored.batch.score_bin for stored in cluster.read_journals(0)[0].batches] == [100] * 3

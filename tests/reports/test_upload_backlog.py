@@ -1,5 +1,7 @@
 """Reports that can start or end an alarm overtake a backlog, such as that after the loss of a cloud disk."""
 
+import random
+
 import pytest
 
 from maskvote.protocol.keys import get_gateway_name
@@ -57,3 +59,55 @@ def test_cloud_node_that_returns_gets_a_forwarded_leak_before_the_backlog():
         cloud.kill()
     cluster.clouds[2].boot()
     cluster.wait_for_numbers(range(3), timeout_s=TIMEOUT_S)
+
+
+def delay_upload_steps(cluster, delay_s):
+    """Each cloud node then serves a regular upload only `delay_s` after it came, as among many gateways."""
+    for cloud in cluster.clouds:
+        uploads, clock = cloud.node.reports._uploads, cloud.host.clock
+
+        def handle_upload(gateway, upload, uploads=uploads, clock=clock, handle=uploads.handle_upload):
+            handle(gateway, upload)
+            if not upload.is_urgent:
+                queued = uploads._regular.pop(gateway)
+                clock.call_later(
+                    delay_s, lambda: (uploads._regular.update({gateway: queued}), uploads._schedule_step(0))
+                )
+
+        uploads.handle_upload = handle_upload
+
+
+def test_a_busy_cloud_node_does_not_make_its_line_seem_slow():
+    cluster = ReportCluster()
+    delay_upload_steps(cluster, 0.5)
+    for number in range(BACKLOG_COUNT):
+        cluster.submit_report(create_report(number), sensor=2)
+    cluster.wait_for_numbers(range(BACKLOG_COUNT), sensor=2, timeout_s=10)
+
+
+def test_a_new_leak_waits_for_no_regular_upload():
+    cluster = ReportCluster()
+    delay_upload_steps(cluster, 30)
+    cluster.submit_report(create_report(0), sensor=2)
+    cluster.scheduler.run_for(1)
+    submit_nights(cluster, [LOUD_BIN] * 3)
+    cluster.wait_for_numbers(range(3), timeout_s=2)
+    assert cluster.list_numbers(0, sensor=2) == []
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_backlog_loses_no_acknowledged_batch_through_power_cuts_and_lost_cloud_disks(seed):
+    cluster, rng, counts = ReportCluster(), random.Random(seed), [0] * 3
+    cluster.backhaul.extra_delays_s[get_gateway_name(0)] = rng.choice([0.01, ONE_WAY_DELAY_S])
+    for _ in range(8):
+        for sensor in rng.choices([0, 2], k=20):
+            report = create_report(counts[sensor], score_bin=rng.choice([QUIET_BIN, LOUD_BIN]))
+            counts[sensor] += cluster.submit_report(report, sensor) is not None
+        cluster.scheduler.run_for(rng.uniform(0.4, 2))
+        machine = rng.choice([cluster.gateways[0], *cluster.clouds])
+        if machine is cluster.clouds[2]:
+            machine.restore_disk({})
+        machine.cut_power()
+        machine.boot()
+    for sensor in (0, 2):
+        cluster.wait_for_numbers(range(counts[sensor]), sensor, BACKLOG_TIMEOUT_S)

@@ -122,9 +122,12 @@ class CloudNode:
         self._coordinator: Coordinator = Coordinator(
             host, config, self.state, self._publisher, self._stalls, lambda: self._proposer.advance_log()
         )
-        self._proposer: Proposer = Proposer(host, self.state, self._coordinator, self._publisher)
         self.reports = ReportService(host, self.state, credentials)
+        self._proposer: Proposer = Proposer(
+            host, self.state, self._coordinator, self._publisher, self.reports.clock.get_precise_time_s
+        )
         self.field = FieldCoordinator(host, self.state, self._proposer, credentials, self.reports)
+        self.reports.prioritize_labelled_sensors(self.field.deriver.labels.get_latest_entries)
         self.dispatch = DispatchService(host, self.state, self._proposer, self.reports, self.field)
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
         self._open_labels = OpenLabelMigration(host, self.state, self._proposer, self.reports.clock)

@@ -5,7 +5,9 @@ from bisect import bisect_left
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
+from maskvote.gateway.report_shares import ReportShares
 from maskvote.protocol.label_pages import compute_batch_checksum
 from maskvote.protocol.report_backhaul import MAX_UPLOAD_REPORT_COUNT, ForwardedReport, QueueCursor
 from maskvote.protocol.reports import URGENT_BATCH_COUNT, Receipt, Report, decode_report, is_suspect
@@ -141,7 +143,8 @@ class ReportQueue:
             self._stored_sequences = msgspec.msgpack.decode(
                 headers[STORED_SEQUENCES_KEY], type=dict[str, int]
             )
-        self._is_write_scheduled = False
+        self._is_write_scheduled = self._has_cloud_time = False
+        self.shares = ReportShares(host.clock)
         self._load_rows()
         self.boot_id = host.get_random_bytes(BOOT_ID_SIZE_BYTES)
         self._boots = [*header.boots, QueueCursor(self.boot_id, self.end_sequence)][-MAX_BOOT_COUNT:]
@@ -167,16 +170,20 @@ class ReportQueue:
         )
 
     def list_urgent_sensors(self) -> list[int]:
-        return list(filter(self.is_urgent, self._sensors))
+        """Return them by their latest queued report, the most recent first."""
+        sensors = [
+            sensor for sensor, state in self._sensors.items() if state.sequences and self.is_urgent(sensor)
+        ]
+        return sorted(sensors, key=lambda sensor: -self._sensors[sensor].sequences[-1])
 
     def add_report(self, forwarded: ForwardedReport, report: Report, now_s: int) -> Receipt | None:
-        """Return None if the sensor has filled its quota with reports that the cloud lacks.
+        """Return None if the sensor has filled its quota with reports that the cloud lacks, or its share.
 
         Raises ValueError, and changes nothing, if the report exceeds a limit of ForwardedReport.
         """
         state = self._sensors.setdefault(forwarded.sensor, _SensorState())
         row = _Row(
-            forwarded,
+            replace(forwarded, received_s=now_s if self._has_cloud_time else 0),
             now_s,
             report.journal_id,
             report.first_number,
@@ -189,12 +196,15 @@ class ReportQueue:
         # A conflicting report is stored too, since the sensor may doubt the receipt.
         is_conflict = self._is_conflict(state, report, row.checksums)
         latest = self._read_rows(state.sequences[-1], state.sequences[-1] + 1) if state.sequences else []
-        if not latest or latest[0][1].report != forwarded:
+        if not latest or replace(latest[0][1].report, received_s=0) != forwarded:
+            if self.shares.is_refused(forwarded.sensor):
+                return None
             if len(state.sequences) >= MAX_SENSOR_REPORT_COUNT:
                 if state.sequences[0] >= self._get_stored_sequence(2):
                     return None
                 self._delete_row(state.sequences[0], forwarded.sensor)
             self._append_row(row, value)
+            self.shares.charge_report(forwarded.sensor, len(report.batches))
         is_forwarded = len(state.sequences) == 1 or state.sequences[-2] < self._get_stored_sequence(1)
         gap = report.first_number - state.gap.start if state.gap else 0
         return Receipt(gap, is_forwarded and not gap, is_conflict)
@@ -215,22 +225,9 @@ class ReportQueue:
         return None
 
     def read_reports(
-        self, start: int, size_bytes: int, urgent_cursors: dict[int, int] | None = None
+        self, start: int, size_bytes: int, max_count: int = MAX_UPLOAD_REPORT_COUNT
     ) -> tuple[list[ForwardedReport], int]:
-        """Return about `size_bytes` of reports from `start` on, and the sequence number after them.
-
-        If a backlog remains, up to half of them are later reports of the sensors in `urgent_cursors`, which
-        are read again in their turn. A cursor is that sensor's next sequence number; this advances it.
-        """
-        reports, stop = self._read_range(start, size_bytes, MAX_UPLOAD_REPORT_COUNT)
-        if not urgent_cursors or stop == self.end_sequence:
-            return reports, stop
-        urgent = self._take_urgent_reports(start, size_bytes // 2, urgent_cursors)
-        size_bytes -= min(size_bytes // 2, sum(len(report.data) for report in urgent))
-        reports, stop = self._read_range(start, size_bytes, MAX_UPLOAD_REPORT_COUNT - len(urgent))
-        return urgent + reports, stop
-
-    def _read_range(self, start: int, size_bytes: int, max_count: int) -> tuple[list[ForwardedReport], int]:
+        """Return about `size_bytes` of reports from `start` on, and the sequence number after them."""
         start, reports = max(start, self._first_sequence), list[ForwardedReport]()
         stop = min(start + max_count, self.end_sequence)
         for sequence, row in self._read_rows(start, stop):
@@ -240,23 +237,26 @@ class ReportQueue:
             size_bytes -= len(row.report.data)
         return reports, stop
 
-    def _take_urgent_reports(
-        self, start: int, size_bytes: int, cursors: dict[int, int]
-    ) -> list[ForwardedReport]:
-        """Each sensor's are in order, since an alarm needs the earlier nights. The sensors take turns."""
+    def read_sensor_reports(
+        self, sensor: int, start: int, size_bytes: int, max_count: int
+    ) -> tuple[list[ForwardedReport], int]:
+        """Like `read_reports`, for one sensor. The sequence number is `end_sequence` if none remains."""
+        sequences = self._sensors[sensor].sequences if sensor in self._sensors else array("q")
         reports = list[ForwardedReport]()
-        while cursors and size_bytes > 0 and len(reports) < MAX_UPLOAD_REPORT_COUNT // 2:
-            sequences = self._sensors[sensor := next(iter(cursors))].sequences
-            index = bisect_left(sequences, max(start, cursors.pop(sensor)))
-            for sequence in sequences[index : index + 1]:
-                cursors[sensor] = sequence + 1
-                for _, row in self._read_rows(sequence, sequence + 1):
-                    reports.append(row.report)
-                    size_bytes -= len(row.report.data)
-        return reports
+        for sequence in sequences[bisect_left(sequences, start) :]:
+            if size_bytes <= 0 or len(reports) == max_count:
+                return reports, sequence
+            for _, row in self._read_rows(sequence, sequence + 1):
+                reports.append(row.report)
+                size_bytes -= len(row.report.data)
+        return reports, self.end_sequence
 
     def delete_expired_reports(self, now_s: int) -> None:
-        """Delete the oldest reports that two cloud nodes have, and that are RETENTION_S old."""
+        """Delete the oldest reports that two cloud nodes have, and that are RETENTION_S old.
+
+        `now_s` is from a cloud node's token, which has also set the clock of later `add_report` calls.
+        """
+        self._has_cloud_time = True
         start = self._first_sequence
         stop = min(start + SCAN_KEY_COUNT, self._get_stored_sequence(2))
         for sequence, row in self._read_rows(start, stop):

@@ -1,24 +1,76 @@
-"""Sends the queued reports and the changed contacts to one cloud node, one upload at a time.
+"""Sends the queued reports and the changed contacts to one cloud node (journal/report-backlog.md).
 
-Reports go in the order of arrival. Those that can start or end an alarm also overtake a backlog.
+Regular uploads have all reports in the order of arrival, and advance the cursor. Behind a backlog, half of
+each one goes to sensors with an alarm or with labels. A new report that can start or end an alarm also gets
+an urgent upload, which waits for no regular one. Each kind has at most one upload in flight.
 """
+
+from collections import OrderedDict
+from collections.abc import Iterable
+from dataclasses import dataclass
 
 from maskvote.gateway.contacts import ContactLog
 from maskvote.gateway.report_queue import ReportQueue
 from maskvote.protocol.report_backhaul import (
     CONTACT_ROW,
     MAX_UPLOAD_CONTACT_COUNT,
+    MAX_UPLOAD_REPORT_COUNT,
+    ForwardedReport,
+    LabelledSensors,
+    PausedSensors,
     QueueCursor,
     ReportUpload,
+    UploadMessage,
     UploadReceipt,
     UploadRequest,
+    limit_time_s,
 )
 from maskvote.runtime.host import Host, Timer
 
 UPLOAD_DELAY_S = 0.5  # in which further reports join the upload
+URGENT_DELAY_S = 1.0  # in which a regular upload delivers the report, unless there is a backlog
 # On a slow backhaul uploads are small and pause for several round trips, so that rounds keep most of it.
 SLOW_ROUND_TRIP_S, PAUSE_ROUND_TRIP_COUNT, MAX_PAUSE_S = 0.25, 10, 5.0
 SLOW_UPLOAD_SIZE_BYTES, FAST_UPLOAD_SIZE_BYTES = 640, MAX_UPLOAD_CONTACT_COUNT * CONTACT_ROW.itemsize
+TURN_REPORT_COUNT = 16  # The cloud merges one sensor's reports in an upload at the cost of one.
+
+
+class _SensorTurns:
+    """Sensors whose reports overtake a backlog. Each one's go in order: an alarm needs earlier nights."""
+
+    def __init__(self, queue: ReportQueue, sensors: Iterable[int] = ()) -> None:
+        self._queue = queue
+        self.sensors = OrderedDict.fromkeys(sensors)
+        self._next_sequences: dict[int, int] = {}  # by sensor
+
+    def take_reports(self, start: int, size_bytes: int, max_count: int) -> list[ForwardedReport]:
+        """Return about `size_bytes` of reports from the sequence number `start` on, and none twice."""
+        reports = list[ForwardedReport]()
+        while self.sensors and size_bytes > 0 and len(reports) < max_count:
+            sensor, count = (
+                self.sensors.popitem(last=False)[0],
+                min(TURN_REPORT_COUNT, max_count - len(reports)),
+            )
+            first = max(start, self._next_sequences.get(sensor, 0))
+            taken, self._next_sequences[sensor] = self._queue.read_sensor_reports(
+                sensor, first, size_bytes, count
+            )
+            if self._next_sequences[sensor] < self._queue.end_sequence:
+                self.sensors[sensor] = None
+                if len(taken) < TURN_REPORT_COUNT and reports:  # The upload was nearly full.
+                    self.sensors.move_to_end(sensor, last=False)
+            reports += taken
+            size_bytes -= _get_size_bytes(taken)
+        return reports
+
+
+@dataclass
+class _Lane:
+    """One kind of upload. `sent_s` is None unless an upload awaits its receipt."""
+
+    timer: Timer | None = None
+    sent_s: float | None = None
+    sent_bytes: int = 0
 
 
 class ReportUploader:
@@ -26,85 +78,161 @@ class ReportUploader:
         self._host, self._cloud, self._queue, self._contacts = host, cloud, queue, contacts
         self._attempt: int | None = None  # None without a request
         self._sequence = 0  # of the next report to send
-        self._urgent_cursors: dict[int, int] = {}  # by sensor, as in ReportQueue.read_reports
+        self._received_sequence = 0  # The cloud node has answered the regular uploads of all earlier ones.
+        self._regular, self._urgent = _Lane(), _Lane()
+        self._new_alarms = _SensorTurns(queue)  # for urgent uploads
+        self._alarms, self._labels = _SensorTurns(queue), _SensorTurns(queue)  # for regular ones
+        self._labelled_sensors: set[int] = set()
         self._unsent_contacts = dict.fromkeys(contacts.rows, True)  # by sensor: whether its device row is too
-        self._sent_contacts: dict[int, bool] | None = None  # None unless an upload awaits its receipt
-        self._sent_s, self._sent_bytes, self._is_slow = 0.0, 0, True
-        self._timer: Timer | None = None
+        self._sent_contacts: dict[int, bool] = {}  # of the upload in flight
+        self._is_slow, self._is_turn_of_labels = True, False
 
     def add_report(self, sensor: int) -> None:
+        if self._attempt is None:
+            return
+        self._schedule_upload(self._regular, UPLOAD_DELAY_S)
+        if sensor in self._labelled_sensors:
+            self._labels.sensors[sensor] = None
         if self._queue.is_urgent(sensor):
-            self._urgent_cursors.setdefault(sensor, 0)
-        self.schedule_upload()
+            turns = self._alarms if self._queue.shares.is_exceeded(sensor) else self._new_alarms
+            turns.sensors[sensor] = None
+            self._schedule_upload(self._urgent, URGENT_DELAY_S)
 
     def add_contact(self, sensor: int, is_device_changed: bool) -> None:
         self._unsent_contacts[sensor] = is_device_changed or self._unsent_contacts.get(sensor, False)
-        self.schedule_upload()
+        self._schedule_upload(self._regular, UPLOAD_DELAY_S)
 
-    def schedule_upload(self, delay_s: float = UPLOAD_DELAY_S) -> None:
-        if self._attempt is not None and self._sent_contacts is None and self._timer is None:
-            self._timer = self._host.clock.call_later(delay_s, self._send_upload)
+    def handle_message(self, message: UploadMessage) -> None:
+        match message:
+            case UploadRequest():
+                self._handle_request(message)
+            case _ if message.attempt != self._attempt:
+                pass
+            case UploadReceipt():
+                self._handle_receipt(message)
+            case LabelledSensors():
+                self._labelled_sensors.update(message.sensors)
+                self._labels.sensors = OrderedDict.fromkeys([*message.sensors, *self._labels.sensors])
+            case PausedSensors():
+                self._queue.shares.paused_sensors[self._cloud] = set(message.sensors)
 
-    def handle_message(self, message: UploadRequest | UploadReceipt) -> None:
-        if isinstance(message, UploadRequest):
-            self.handle_request(message)
-        else:
-            self.handle_receipt(message)
+    def stop_uploads(self) -> None:
+        self._unsent_contacts |= dict.fromkeys(self._sent_contacts, True)
+        self._attempt, self._sent_contacts = None, {}
+        self._regular.sent_s = self._urgent.sent_s = None
+        self._queue.shares.backlog_starts_s.pop(self._cloud, None)
+        self._queue.shares.paused_sensors.pop(self._cloud, None)
 
-    def handle_request(self, request: UploadRequest) -> None:
+    def _handle_request(self, request: UploadRequest) -> None:
         """A node with an empty disk, or one that asks again within a session, also gets all contacts."""
-        sequence = self._queue.find_sequence(request.cursor)
+        queue, sequence = self._queue, self._queue.find_sequence(request.cursor)
         if sequence is None or self._attempt is not None:
             self._unsent_contacts = dict.fromkeys(self._contacts.rows, True)
         self.stop_uploads()
-        self._attempt = request.attempt
-        self._urgent_cursors = dict.fromkeys(self._queue.list_urgent_sensors(), 0)
-        self._sequence = sequence or 0
-        self._queue.set_stored_sequence(self._cloud, self._sequence)
-        self.schedule_upload()
+        self._attempt, self._labelled_sensors = request.attempt, set()
+        self._new_alarms, self._labels = _SensorTurns(queue), _SensorTurns(queue)
+        self._alarms = _SensorTurns(queue, queue.list_urgent_sensors())
+        self._sequence = self._received_sequence = sequence or 0
+        queue.set_stored_sequence(self._cloud, self._sequence)
+        queue.shares.backlog_starts_s[self._cloud] = None
+        self._schedule_upload(self._regular, UPLOAD_DELAY_S)
 
-    def handle_receipt(self, receipt: UploadReceipt) -> None:
-        if receipt.attempt != self._attempt:
+    def _handle_receipt(self, receipt: UploadReceipt) -> None:
+        lane = self._urgent if receipt.is_urgent else self._regular
+        if lane.sent_s is None:
             return
-        if receipt.is_stored:
-            self._queue.set_stored_sequence(self._cloud, self._sequence)
-        round_trip_s, self._sent_contacts = self._host.clock.get_time_s() - self._sent_s, None
-        if self._sent_bytes >= SLOW_UPLOAD_SIZE_BYTES:
+        # A busy cloud node is no slow line: it serves the gateways in turn, and needs no pause.
+        round_trip_s = max(0.0, self._host.clock.get_time_s() - lane.sent_s - receipt.queued_s)
+        lane.sent_s = None
+        if lane.sent_bytes >= SLOW_UPLOAD_SIZE_BYTES:
             self._is_slow = round_trip_s >= SLOW_ROUND_TRIP_S
-        if self._has_backlog():
-            self.schedule_upload(self._is_slow * min(PAUSE_ROUND_TRIP_COUNT * round_trip_s, MAX_PAUSE_S))
-
-    def stop_uploads(self) -> None:
-        self._unsent_contacts |= dict.fromkeys(self._sent_contacts or (), True)
-        self._attempt = self._sent_contacts = None
+        if not receipt.is_urgent:
+            self._sent_contacts, self._received_sequence = {}, self._sequence
+            if receipt.is_stored:
+                self._queue.set_stored_sequence(self._cloud, self._sequence)
+        if self._new_alarms.sensors if receipt.is_urgent else self._has_backlog():
+            self._schedule_upload(
+                lane, self._is_slow * min(PAUSE_ROUND_TRIP_COUNT * round_trip_s, MAX_PAUSE_S)
+            )
 
     def _has_backlog(self) -> bool:
         return self._sequence < self._queue.end_sequence or bool(self._unsent_contacts)
 
-    def _send_upload(self) -> None:
-        self._timer = None
+    def _schedule_upload(self, lane: _Lane, delay_s: float) -> None:
+        if self._attempt is not None and lane.sent_s is None and lane.timer is None:
+            send_upload = self._send_urgent_upload if lane is self._urgent else self._send_regular_upload
+            lane.timer = self._host.clock.call_later(delay_s, send_upload)
+
+    def _get_upload_size_bytes(self) -> int:
+        return SLOW_UPLOAD_SIZE_BYTES if self._is_slow else FAST_UPLOAD_SIZE_BYTES
+
+    def _send_urgent_upload(self) -> None:
+        self._urgent.timer = None
         if self._attempt is None:
             return
-        size_bytes = SLOW_UPLOAD_SIZE_BYTES if self._is_slow else FAST_UPLOAD_SIZE_BYTES
-        reports, self._sequence = self._queue.read_reports(self._sequence, size_bytes, self._urgent_cursors)
+        limits = self._get_upload_size_bytes(), MAX_UPLOAD_REPORT_COUNT
+        if reports := self._new_alarms.take_reports(self._received_sequence, *limits):
+            self._urgent.sent_s, self._urgent.sent_bytes = (
+                self._host.clock.get_time_s(),
+                _get_size_bytes(reports),
+            )
+            time_s = limit_time_s(self._host.schedule_clock.get_time_s())
+            upload = ReportUpload(
+                self._attempt, QueueCursor(), reports, b"", False, b"", time_s, is_urgent=True
+            )
+            self._host.send(self._cloud, upload)
+
+    def _send_regular_upload(self) -> None:
+        self._regular.timer = None
+        if self._attempt is None:
+            return
+        size_bytes, now_s = self._get_upload_size_bytes(), self._host.clock.get_time_s()
+        reports, contacts, devices = self._take_reports(size_bytes), [], []
+        sent_bytes, starts_s = _get_size_bytes(reports), self._queue.shares.backlog_starts_s
         if self._sequence == self._queue.end_sequence:
-            self._urgent_cursors.clear()
-        self._sent_s, self._sent_bytes = (
-            self._host.clock.get_time_s(),
-            sum(len(report.data) for report in reports),
-        )
-        self._sent_contacts, contacts, devices = {}, [], []
+            starts_s[self._cloud] = None
+        elif starts_s[self._cloud] is None:
+            starts_s[self._cloud] = now_s
         for sensor, has_device in self._unsent_contacts.items():
-            if self._sent_bytes >= size_bytes:
+            if sent_bytes >= size_bytes:
                 break
             self._sent_contacts[sensor] = has_device
             contacts.append(self._contacts.rows.get(sensor, b""))
             devices.append(self._contacts.devices.get(sensor, b"") * has_device)
-            self._sent_bytes += CONTACT_ROW.itemsize + len(devices[-1])
+            sent_bytes += CONTACT_ROW.itemsize + len(devices[-1])
         for sensor in self._sent_contacts:
             del self._unsent_contacts[sensor]
-        cursor, is_complete = QueueCursor(self._queue.boot_id, self._sequence), not self._has_backlog()
+        self._regular.sent_s, self._regular.sent_bytes = now_s, sent_bytes
         upload = ReportUpload(
-            self._attempt, cursor, reports, b"".join(contacts), is_complete, b"".join(devices)
+            self._attempt,
+            QueueCursor(self._queue.boot_id, self._sequence),
+            reports,
+            b"".join(contacts),
+            not self._has_backlog(),
+            b"".join(devices),
+            limit_time_s(self._host.schedule_clock.get_time_s()),
         )
         self._host.send(self._cloud, upload)
+
+    def _take_reports(self, size_bytes: int) -> list[ForwardedReport]:
+        """Return the next reports. If a backlog remains, up to half are later ones, which are sent twice."""
+        queue, start = self._queue, self._sequence
+        reports, self._sequence = queue.read_reports(start, size_bytes)
+        if self._sequence == queue.end_sequence:
+            self._alarms, self._labels = _SensorTurns(queue), _SensorTurns(queue)
+            return reports
+        self._is_turn_of_labels = not self._is_turn_of_labels
+        for turns in (
+            (self._labels, self._alarms) if self._is_turn_of_labels else (self._alarms, self._labels)
+        ):
+            if later := turns.take_reports(start, size_bytes // 2, MAX_UPLOAD_REPORT_COUNT // 2):
+                size_bytes -= min(size_bytes // 2, _get_size_bytes(later))
+                reports, self._sequence = queue.read_reports(
+                    start, size_bytes, MAX_UPLOAD_REPORT_COUNT - len(later)
+                )
+                return later + reports
+        return reports
+
+
+def _get_size_bytes(reports: list[ForwardedReport]) -> int:
+    return sum(len(report.data) for report in reports)

@@ -102,7 +102,8 @@ class UploadRequest(_Message, frozen=True, tag=104):
 class ReportUpload(_Message, frozen=True, tag=105):
     """The next reports, up to `cursor`, and packed CONTACT_ROWs and DEVICE_ROWs.
 
-    With `is_complete`, nothing else waits.
+    With `is_complete`, nothing else waits. `sent_s` is the gateway's own wall clock. With `is_urgent`, it has
+    only reports that a regular upload will repeat, and no `cursor`.
     """
 
     attempt: int
@@ -111,14 +112,32 @@ class ReportUpload(_Message, frozen=True, tag=105):
     contacts: Annotated[bytes, msgspec.Meta(max_length=MAX_UPLOAD_CONTACT_COUNT * CONTACT_ROW.itemsize)]
     is_complete: bool
     devices: Annotated[bytes, msgspec.Meta(max_length=MAX_UPLOAD_CONTACT_COUNT * DEVICE_ROW.itemsize)] = b""
+    sent_s: _Uint32 = 0
+    is_urgent: bool = False
 
 
 class UploadReceipt(_Message, frozen=True, tag=106):
     """Asks for the next upload. With `is_stored`, the cloud node has synced all of this attempt's reports,
-    except those that it refuses for good."""
+    except those that it refuses for good. The upload has spent `queued_s` in that node."""
 
     attempt: int
     is_stored: bool
+    queued_s: Annotated[float, msgspec.Meta(ge=0, le=2**32)] = 0.0
+    is_urgent: bool = False
+
+
+class LabelledSensors(_Message, frozen=True, tag=114):
+    """More sensors whose labels may await reports in the backlog, that with the latest labels first."""
+
+    attempt: int
+    sensors: list[_Uint32]
+
+
+class PausedSensors(_Message, frozen=True, tag=115):
+    """All sensors that have sent more reports than the cloud node has had time to merge."""
+
+    attempt: int
+    sensors: list[_Uint32]
 
 
 class SensorPages(_Message, frozen=True):
@@ -218,8 +237,14 @@ class ClockProof(_Message, frozen=True, tag=113):
 ReplicationMessage = BucketDigests | DigestReceipt | BucketRequest | BucketRows
 CatchUpMessage = CopyStatus | PassRequest | PassMarker
 CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage | CatchUpMessage
-GatewayReportRequest = ClockRequest | TimeToken | UploadRequest | UploadReceipt | LabelPages | ClockProof
+UploadMessage = UploadRequest | UploadReceipt | LabelledSensors | PausedSensors
+GatewayReportRequest = ClockRequest | TimeToken | UploadMessage | LabelPages | ClockProof
 GatewayReportReply = ClockReply | ReportUpload | LabelPagesReceipt | ClockProofRequest
+
+
+def compute_report_weight(batch_count: int) -> int:
+    """Return the cost of handling a report, in batches."""
+    return 8 + batch_count
 
 
 def limit_time_s(time_s: float) -> int:

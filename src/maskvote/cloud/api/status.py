@@ -201,7 +201,7 @@ def _is_caught_up(node: CloudNode) -> bool:
 
 def _list_lagging_clouds(node: CloudNode) -> list[int]:
     """Return the peers that lack an entry of more than MAX_CLOUD_LAG_S ago, as after a partition."""
-    log, now_s, lagging = node.log, node.host.schedule_clock.get_time_s(), []
+    log, now_s, lagging = node.log, node.reports.clock.get_precise_time_s(), []
     for peer, commit_index in log.get_peer_commit_indexes().items():
         if commit_index < log.commit_index:
             indexes = log.list_indexes()

@@ -53,8 +53,15 @@ class Trigger(NamedTuple):
 
 def get_schedule_start(state: ClusterState) -> ScheduleStart:
     """Until a command has stored it, the first release or the genesis stands in."""
+
+    def read_stored_start() -> ScheduleStart:
+        """A command has only the leader's own clock, and its entry has the cluster's time."""
+        start = state.read_part(SCHEDULE_START_PART, ScheduleStart)
+        data = state.log.get_intact_record(start.entry_index) if start.cause is None else None
+        return start if data is None else replace(start, time_s=decode_record(data).time_s)
+
     if state.log.has_part(SCHEDULE_START_PART):
-        return state.read_part(SCHEDULE_START_PART, ScheduleStart)
+        return state.compute_cached("schedule_start", [SCHEDULE_START_PART], read_stored_start)
     return state.compute_cached(
         "first_schedule_start",
         ["releases"],

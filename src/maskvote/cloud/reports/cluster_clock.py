@@ -2,9 +2,11 @@
 
 A cloud node uses the time on which two cloud clocks agree within a minute. Without those, the last agreed
 time and the median of up to 15 gateways each count as one more clock. While no two agree, it issues no token,
-and dates arrivals with the last agreed time, or else the median of all clocks.
+and dates arrivals with the last agreed time, or else the median of all clocks. Such an arrival is
+unconfirmed. So is one that only earlier readings support: a suspended machine resumes with all of them late.
 """
 
+import math
 from itertools import combinations, islice
 from statistics import median_high
 
@@ -29,9 +31,11 @@ class ClusterClock:
         self._cloud_offsets_s: dict[str, float | None] = {}  # by connected peer; None without a reading
         self._gateways: dict[str, None] = {}  # an ordered set
         self._gateway_offsets_s: dict[str, float] = {}
+        self._request_times_s: dict[str, float] = {}  # by peer, of its reading, on the duration clock
         self._own_offset_s = self._get_own_offset_s()
         self._agreed_offset_s: float | None = None
         self._next_request_s = 0.0
+        self._last_request_s = -math.inf  # on the duration clock
 
     @property
     def is_confirmed(self) -> bool:
@@ -44,6 +48,36 @@ class ClusterClock:
         ) is None:
             offset_s = median_high([*self._list_cloud_offsets_s(), *self._gateway_offsets_s.values()])
         return limit_time_s(offset_s + self._host.duration_clock.get_time_s())
+
+    def get_precise_time_s(self) -> float:
+        """Return this node's wall clock if it agrees with `get_time_s`, or else that."""
+        own_s, time_s = self._host.schedule_clock.get_time_s(), self.get_time_s()
+        return own_s if abs(own_s - time_s) <= MAX_CLOCK_DIFFERENCE_S else time_s
+
+    def is_confirmed_since(self, start_s: float, reading_s: int | None = None) -> bool:
+        """Whether the time is confirmed, and another machine's clock has agreed with it since `start_s`.
+
+        `start_s` is on the duration clock. `reading_s` is a gateway's wall clock that arrived at that time.
+        """
+        if (offset_s := self._find_confirmed_offset_s()) is None:
+            return False
+        if reading_s is not None and abs(reading_s - start_s - offset_s) <= MAX_CLOCK_DIFFERENCE_S:
+            return True
+        offsets_s, gateway_offsets_s = (
+            [
+                value
+                for peer, value in table.items()
+                if value is not None and self._request_times_s[peer] >= start_s
+            ]
+            for table in (self._cloud_offsets_s, self._gateway_offsets_s)
+        )
+        offsets_s += [median_high(gateway_offsets_s)] if gateway_offsets_s else []
+        return any(abs(other_s - offset_s) <= MAX_CLOCK_DIFFERENCE_S for other_s in offsets_s)
+
+    def request_readings_since(self, start_s: float) -> None:
+        """Read the other clocks, unless that has been requested since `start_s` on the duration clock."""
+        if self._last_request_s < start_s:
+            self._request_readings()
 
     def handle_connect(self, peer: str) -> None:
         if parse_node_name(peer)[0] == "cloud":
@@ -65,9 +99,9 @@ class ClusterClock:
         if not 0 <= now_s - reply.sent_s <= MAX_ROUND_TRIP_S:
             self._next_request_s = 0.0
         elif peer in self._cloud_offsets_s:
-            self._cloud_offsets_s[peer] = reply.time_s - now_s
+            self._cloud_offsets_s[peer], self._request_times_s[peer] = reply.time_s - now_s, reply.sent_s
         elif peer in islice(self._gateways, MAX_ASKED_GATEWAY_COUNT):
-            self._gateway_offsets_s[peer] = reply.time_s - now_s
+            self._gateway_offsets_s[peer], self._request_times_s[peer] = reply.time_s - now_s, reply.sent_s
 
     def request_due_readings(self) -> None:
         if self._host.clock.get_time_s() >= self._next_request_s:
@@ -78,7 +112,8 @@ class ClusterClock:
         peers = list(self._cloud_offsets_s)
         if _find_agreement(self._list_cloud_offsets_s()) is None:
             peers += islice(self._gateways, MAX_ASKED_GATEWAY_COUNT)
-        self._host.broadcast(peers, ClockRequest(self._host.duration_clock.get_time_s()))
+        self._last_request_s = self._host.duration_clock.get_time_s()
+        self._host.broadcast(peers, ClockRequest(self._last_request_s))
 
     def check_own_clock(self) -> None:
         """After a step of this node's wall clock, read the others again: they may have stepped too."""

@@ -105,11 +105,15 @@ def create_empty_tables() -> RecordTables:
 
 
 def count_facts(data: bytes) -> int:
-    """Return the number of batches and anchors of an encoded record. 16 archived batches count as one."""
-    if not data:
+    """Return the number of batches and anchors of an encoded record, or 0 for none or a malformed one.
+
+    16 archived batches count as one, since nothing dates them.
+    """
+    try:
+        header = zlib.decompressobj(-zlib.MAX_WBITS).decompress(data, _HEADER.size)
+        _, batch_count, archived_count, arrival_count, token_count = _HEADER.unpack(header)
+    except (zlib.error, struct.error):
         return 0
-    header = zlib.decompressobj(-zlib.MAX_WBITS).decompress(data, _HEADER.size)
-    _, batch_count, archived_count, arrival_count, token_count = _HEADER.unpack(header)
     return int(batch_count + arrival_count + token_count + archived_count // 16)
 
 
@@ -132,15 +136,24 @@ def encode_tables(tables: RecordTables) -> bytes:
     return zlib.compress(b"".join(parts) + extension * has_extension, wbits=-zlib.MAX_WBITS)
 
 
-def decode_tables(data: bytes) -> tuple[RecordTables, bytes]:
-    """Return the tables, and the bytes that follow them in `data`. Raises ValueError."""
+def decompress_record(data: bytes) -> tuple[bytes, bytes]:
+    """Return the content, and the bytes that follow it in `data`. Raises ValueError."""
     decompressor = zlib.decompressobj(-zlib.MAX_WBITS)
     try:
         content = decompressor.decompress(data, MAX_DECOMPRESSED_SIZE_BYTES)
-        if not decompressor.eof:
-            raise ValueError(f"it is truncated, or exceeds {MAX_DECOMPRESSED_SIZE_BYTES} bytes")
-        return _decode_content(content), decompressor.unused_data
-    except (zlib.error, struct.error, ValueError) as error:
+    except zlib.error as error:
+        raise ValueError(f"a sensor's record of {len(data)} bytes is malformed: {error}") from error
+    if not decompressor.eof:
+        raise ValueError(f"a sensor's record is truncated, or exceeds {MAX_DECOMPRESSED_SIZE_BYTES} bytes")
+    return content, decompressor.unused_data
+
+
+def decode_tables(data: bytes) -> tuple[RecordTables, bytes]:
+    """Return the tables, and the bytes that follow them in `data`. Raises ValueError."""
+    content, suffix = decompress_record(data)
+    try:
+        return _decode_content(content), suffix
+    except (struct.error, ValueError) as error:
         raise ValueError(f"a sensor's record of {len(data)} bytes is malformed: {error}") from error
 
 

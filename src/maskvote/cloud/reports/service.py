@@ -1,5 +1,7 @@
 """Joins the parts of this package, and routes a cloud node's sessions, messages and log changes to them."""
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,6 +12,7 @@ from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.reports.contacts import CONTACT_TABLE, DEVICE_TABLE, ContactTable
 from maskvote.cloud.reports.keyring import Keyring
 from maskvote.cloud.reports.label_pages import PageDistributor
+from maskvote.cloud.reports.record_store import DEFERRED_TABLE
 from maskvote.cloud.reports.records import Journal, Record
 from maskvote.cloud.reports.replicated_table import MergeFunction, ReplicatedTable
 from maskvote.cloud.reports.skipped_reports import SKIPPED_TABLE
@@ -50,6 +53,7 @@ class ReportService:
         self._anti_entropy = AntiEntropy(host, self.tables)
         self.catch_up = CatchUp(host, state, credentials.index, self._anti_entropy, self._uploads)
         self.records.add_listener(self._request_deleted_record)
+        self.records.on_loss = self._request_sensor_reports
         self._gateways: dict[str, None] = {}  # an ordered set
         self._sent_token = b""
         self._boot_s = host.duration_clock.get_time_s()
@@ -76,6 +80,10 @@ class ReportService:
     def add_table(self, name: str, merge: MergeFunction, sensors_per_key: int = 1) -> ReplicatedTable:
         """Before `start`, add a table by sensor index that is replicated, repaired and backed up."""
         return self.tables.setdefault(name, ReplicatedTable(self._host, name, merge, sensors_per_key))
+
+    def prioritize_labelled_sensors(self, get_entries: Callable[[], NDArray[np.uint32]]) -> None:
+        """`get_entries()` has the log entry of each sensor's latest label, or 0."""
+        self._uploads.get_label_entries = get_entries
 
     def call_when_loaded(self, callback: Callback) -> None:
         if self.is_loaded:
@@ -176,6 +184,8 @@ class ReportService:
             self._uploads.reset_cursor(key)
         elif table == COPY_TABLE:
             self.catch_up.write_row()
+        elif table == DEFERRED_TABLE:
+            self.records.repair_deferred_row(key)
         elif table == TOKEN_KEY_TABLE:
             self._tokens.write_row(key)
 
@@ -236,8 +246,11 @@ class ReportService:
         """The gateways may have the only other copies of the latest reports."""
         if self._deletion_count != self.records.deletion_count:
             self._deletion_count = self.records.deletion_count
-            for gateway in list_sensor_gateways(self._state, sensor):
-                self._uploads.reset_cursor(gateway)
+            self._request_sensor_reports(sensor)
+
+    def _request_sensor_reports(self, sensor: int) -> None:
+        for gateway in list_sensor_gateways(self._state, sensor):
+            self._uploads.reset_cursor(gateway)
 
     def _delete_unlisted_sensors(self) -> None:
         """After a restore, the indexes that the backup lacks will belong to other sensors."""

@@ -50,8 +50,15 @@ class Proposal:
 
 class Proposer:
     def __init__(
-        self, host: Host, state: ClusterState, coordinator: Coordinator, publisher: Publisher
+        self,
+        host: Host,
+        state: ClusterState,
+        coordinator: Coordinator,
+        publisher: Publisher,
+        get_time_s: Callable[[], float],
     ) -> None:
+        """`get_time_s` is the cluster's time: evaluations and schedules compare entries' times with it."""
+        self._get_time_s = get_time_s
         self._host, self._state, self._coordinator, self._publisher = host, state, coordinator, publisher
         self._commands: deque[tuple[ChangeBuilder, DoneCallback]] = deque()
         self._uncounted: Batches = {}
@@ -151,9 +158,7 @@ class Proposer:
         version = part if isinstance(part, Version) else None
         uncounted = uncounted or self._resolve_uncounted_batches()
         recorded = self._select_uncounted_votes(uncounted)
-        index = self._state.log.propose(
-            *encode_change(self._state, change, self._host.schedule_clock.get_time_s(), recorded)
-        )
+        index = self._state.log.propose(*encode_change(self._state, change, self._get_time_s(), recorded))
         self._in_flight = Proposal(index, on_done, self._mark_late_votes(uncounted, recorded))
         self._uncounted = {peer: votes for peer, votes in self._uncounted.items() if peer not in uncounted}
         if version is not None:

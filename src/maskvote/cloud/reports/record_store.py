@@ -1,0 +1,207 @@
+"""Limits each sensor's share of this node's time, by deferring its reports (journal/report-shares.md).
+
+Storing a deferred report costs its own size. Merging costs the record's size, as does the derivation that
+follows, so all of a sensor's deferred reports are merged at once. Costs are estimated from counts, which
+keeps the deterministic simulation repeatable.
+"""
+
+import heapq
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+import msgspec
+
+from maskvote.cloud.reports.record_codec import count_facts
+from maskvote.cloud.reports.records import (
+    AdmittedReport,
+    Record,
+    append_reports,
+    decode_admitted_reports,
+    merge_records,
+)
+from maskvote.cloud.reports.replicated_table import ReplicatedTable
+from maskvote.errors import DamagedRowError
+from maskvote.protocol.report_backhaul import compute_report_weight
+from maskvote.protocol.reports import Report
+from maskvote.runtime.host import Host, Timer
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.scrubbing import record_damage
+from maskvote.runtime.store import MAX_KEY, scan_intact_rows
+
+DEFERRED_TABLE = "deferred_reports"
+SECONDS_PER_FACT, BASE_FACT_COUNT = 25e-6, 40  # of one merge and its derivation
+# A record of 91 nights has about 400 facts. All larger ones together get LARGE_RECORD_SHARE of the time.
+MAX_SMALL_FACT_COUNT = 1024
+SENSOR_SHARE, LARGE_RECORD_SHARE = 0.02, 0.15
+BURST_S = 10.0  # A sensor with a small record may use its share of this time in advance.
+# At PAUSE_WEIGHT, the gateways leave a sensor's reports with the sensor. MAX_WEIGHT forces the merge, since
+# they may hold more already, or lie; the reports' own size then exceeds that of any record.
+PAUSE_WEIGHT, MAX_WEIGHT = 4096, 8192
+LOADED_KEY_COUNT = 1024
+TIMER_TOLERANCE_S = 0.001  # by which a timer may fire early
+
+
+class _DeferredRow(msgspec.Struct, frozen=True, array_like=True):
+    """`reports` is an encoded list of AdmittedReports, which `gateways` have forwarded."""
+
+    weight: int
+    gateways: set[int]
+    reports: msgspec.Raw
+
+
+_decode_row = msgspec.msgpack.Decoder(_DeferredRow).decode
+
+
+@dataclass
+class _Backlog:
+    weight: int = 0
+    gateways: set[int] = field(default_factory=set)
+
+
+class RecordTable(ReplicatedTable):
+    """Invariant: an admitted report is in its sensor's record, or in that sensor's row of DEFERRED_TABLE.
+
+    `on_loss(sensor)` follows the deletion of a damaged row of that table.
+    """
+
+    def __init__(self, host: Host, name: str, sensor_count: int) -> None:
+        super().__init__(host, name, merge_records)
+        migrate_table(host.store, DEFERRED_TABLE)
+        self.on_loss: Callable[[int], object] = lambda sensor: None
+        self._backlogs: dict[int, _Backlog] = {}  # by sensor
+        # A sensor with a backlog is in one of these: a heap by time, or due and awaiting LARGE_RECORD_SHARE.
+        self._due_times: list[tuple[float, int]] = []
+        self._large_sensors: deque[int] = deque()
+        self._repaid_times_s: dict[int, float] = {}  # by sensor: when its share has covered its merges
+        self._next_large_merge_s = 0.0
+        self._timer: Timer | None = None
+        self._load_backlogs(sensor_count)
+
+    def is_paused(self, sensor: int) -> bool:
+        return sensor in self._backlogs and self._backlogs[sensor].weight >= PAUSE_WEIGHT
+
+    def list_deferring_gateways(self) -> set[int]:
+        """Return the gateways that have forwarded a report which the replicated rows lack."""
+        return {gateway for backlog in self._backlogs.values() for gateway in backlog.gateways}
+
+    def add_reports(self, sensor: int, gateway: int, reports: list[tuple[AdmittedReport, Report]]) -> int:
+        """Merge or defer `reports`. Return the number of facts that this has handled."""
+        weight = sum(compute_report_weight(len(report.batches)) for _, report in reports)
+        if sensor not in self._backlogs:
+            held, now_s = self.get_row(sensor), self._host.clock.get_time_s()
+            is_small = count_facts(held) <= MAX_SMALL_FACT_COUNT
+            if is_small and self._repaid_times_s.get(sensor, 0.0) < now_s + BURST_S:
+                return weight + self._merge_reports(sensor, held, list(reports))
+            self._queue_sensor(sensor, _Backlog())
+        deferred = self._read_deferred_reports(sensor) + [admitted for admitted, _ in reports]
+        backlog = self._backlogs[sensor]
+        backlog.weight += weight
+        backlog.gateways.add(gateway)
+        row = _DeferredRow(backlog.weight, backlog.gateways, msgspec.Raw(msgspec.msgpack.encode(deferred)))
+        self._host.store.put(DEFERRED_TABLE, sensor, msgspec.msgpack.encode(row))
+        self._host.counters["deferred_reports"] += len(reports)
+        return weight + (self._merge_backlog(sensor) if backlog.weight >= MAX_WEIGHT else 0)
+
+    def export_row(self, key: int) -> bytes:
+        if key not in self._backlogs or not (deferred := self._read_deferred_reports(key)):
+            return self.get_row(key)
+        return append_reports(self.get_row(key), deferred)
+
+    def delete_row(self, key: int) -> None:
+        """After a restore the index may be another sensor's. After damage the gateways resend the reports."""
+        self._delete_deferred_reports(key)
+        super().delete_row(key)
+
+    def repair_deferred_row(self, sensor: int) -> None:
+        self._delete_deferred_reports(sensor)
+        self.on_loss(sensor)
+
+    def forget_repaid_sensors(self) -> None:
+        now_s = self._host.clock.get_time_s()
+        self._repaid_times_s = {key: time_s for key, time_s in self._repaid_times_s.items() if time_s > now_s}
+
+    def _merge_reports(
+        self, sensor: int, held: bytes, reports: list[tuple[AdmittedReport, Report | None]]
+    ) -> int:
+        try:
+            record = Record(held)
+        except ValueError:
+            record_damage(self._host, self.name, sensor)
+            self.delete_row(sensor)
+            held, record = b"", Record()
+        for admitted, report in reports:
+            if not record.add_admitted_report(admitted, report):
+                self._host.counters["rejected_report"] += 1
+        value, now_s = record.encode(), self._host.clock.get_time_s()
+        fact_count = BASE_FACT_COUNT + count_facts(value)
+        if value != held or fact_count > MAX_SMALL_FACT_COUNT:
+            start_s = max(now_s, self._repaid_times_s.get(sensor, 0.0))
+            self._repaid_times_s[sensor] = start_s + fact_count * SECONDS_PER_FACT / SENSOR_SHARE
+        self.replace_row(sensor, held, value)
+        return fact_count
+
+    def _merge_backlog(self, sensor: int) -> int:
+        """The sensor keeps its position in the queues, so that it is in them at most once."""
+        held, deferred = self.get_row(sensor), self._read_deferred_reports(sensor)
+        self._delete_deferred_reports(sensor)
+        return (
+            self._merge_reports(sensor, held, [(admitted, None) for admitted in deferred]) if deferred else 0
+        )
+
+    def _delete_deferred_reports(self, sensor: int) -> None:
+        self._host.store.delete(DEFERRED_TABLE, sensor, sensor + 1)
+        self._host.call_after_sync(lambda: None)
+        if sensor in self._backlogs:
+            self._backlogs[sensor] = _Backlog()
+
+    def _read_deferred_reports(self, sensor: int) -> list[AdmittedReport]:
+        try:
+            value = self._host.store.get(DEFERRED_TABLE, sensor)
+            return decode_admitted_reports(_decode_row(value).reports) if value else []
+        except (DamagedRowError, msgspec.DecodeError):
+            record_damage(self._host, DEFERRED_TABLE, sensor)
+            self.repair_deferred_row(sensor)
+            return []
+
+    def _load_backlogs(self, sensor_count: int) -> None:
+        """Read a range of keys at a time, since all rows together could exceed the memory.
+
+        A damaged row is left to the scrubbing.
+        """
+        starts = range(0, max(sensor_count, 1), LOADED_KEY_COUNT)
+        for start, stop in pairwise([*starts, MAX_KEY]):
+            for sensor, value in scan_intact_rows(self._host.store, DEFERRED_TABLE, start, stop)[0]:
+                row = _decode_row(value)
+                self._queue_sensor(sensor, _Backlog(row.weight, row.gateways))
+
+    def _queue_sensor(self, sensor: int, backlog: _Backlog) -> None:
+        self._backlogs[sensor] = backlog
+        heapq.heappush(self._due_times, (self._repaid_times_s.get(sensor, 0.0), sensor))
+        self._schedule_step()
+
+    def _schedule_step(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        times_s = [time_s for time_s, _ in self._due_times[:1]]
+        times_s += [self._next_large_merge_s] * bool(self._large_sensors)
+        delay_s = max(0.0, min(times_s, default=0.0) - self._host.clock.get_time_s())
+        self._timer = self._host.clock.call_later(delay_s, self._run_step) if times_s else None
+
+    def _run_step(self) -> None:
+        """Merge at most one backlog."""
+        now_s = self._host.clock.get_time_s() + TIMER_TOLERANCE_S
+        if self._large_sensors and now_s >= self._next_large_merge_s:
+            sensor = self._large_sensors.popleft()
+            fact_count = self._merge_backlog(sensor)
+            self._next_large_merge_s = now_s + fact_count * SECONDS_PER_FACT / LARGE_RECORD_SHARE
+            del self._backlogs[sensor]
+        elif self._due_times and now_s >= self._due_times[0][0]:
+            _, sensor = heapq.heappop(self._due_times)
+            if count_facts(self.get_row(sensor)) + self._backlogs[sensor].weight > MAX_SMALL_FACT_COUNT:
+                self._large_sensors.append(sensor)
+            else:
+                self._merge_backlog(sensor)
+                del self._backlogs[sensor]
+        self._schedule_step()
