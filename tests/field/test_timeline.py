@@ -139,3 +139,27 @@ def test_delayed_reports_do_not_widen_the_ranges_of_right_file_times(delay_s):
     assert [date.clip_times[:2] for date in dates] == [
         (ORIGIN_S + day * DAY_S + 7200,) * 2 for day in range(4)
     ]
+
+
+@pytest.mark.parametrize("interval_s", [60, 1200, 3 * HOUR_S])
+@pytest.mark.parametrize("has_new_tokens", [True, False], ids=["busy_cloud", "outage"])
+def test_a_slowly_forwarded_backlog_keeps_its_nights_apart(interval_s, has_new_tokens):
+    """The sensor boots at 02:00 as planned. The reports of days 3 to 5 arrive from 02:10 of day 5 on."""
+    stamps = [Stamp(1 + day, 1440 * day) for day in range(6)]
+    times_s = [ORIGIN_S + DAY_S * day + 2 * HOUR_S for day in range(6)]
+    token_times_s = times_s[:5] if has_new_tokens else times_s[:3] + [times_s[2] + HOUR_S] * 2
+    arrival_times_s = times_s[:3] + [times_s[5] + 600 + interval_s * index for index in range(3)]
+    tokens, arrivals = (list(zip(stamps, times, strict=False)) for times in (token_times_s, arrival_times_s))
+    batches = [Batch(BatchSource.STAMPS, stamp, stamp, 1) for stamp in stamps]
+    dates = date_batches(Timeline(tokens, arrivals, arrival_times_s[-1]), batches, load_calendar())
+    assert [date.night - FIRST_DAY for date in dates] == list(range(6))
+
+
+@pytest.mark.parametrize("token_count", [0, 3])
+def test_timely_reports_keep_their_arrivals_if_sleeps_end_early(token_count):
+    """After three days as planned, a recorder boots the sensor hourly, which plans sleeps of 12 hours."""
+    stamps = [Stamp(1 + index, 1440 * min(index, 2) + 720 * max(index - 2, 0)) for index in range(8)]
+    times_s = [ORIGIN_S + DAY_S * min(index, 2) + HOUR_S * max(index - 2, 0) for index in range(8)]
+    arrivals = list(zip(stamps, times_s, strict=True))
+    timeline = Timeline(arrivals[:token_count], arrivals, times_s[-1])
+    assert [timeline.date_stamp(stamp)[1] for stamp in stamps] == times_s

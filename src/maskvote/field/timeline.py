@@ -14,6 +14,7 @@ MINUTE_S = 60
 DRIFT_DIVISOR = 2000  # A sensor's counter may drift by 500 ppm.
 MAX_BURST_INTERVAL_S = 600  # between the arrivals of reports that a gateway had queued
 MAX_SLEEP_ERROR_S = 600
+MIN_CHECKED_SLEEP_S, MAX_CHECKED_TOKEN_COUNT = 3600, 32  # two tokens a day, in an outage of 16 days
 
 Anchor = tuple[Stamp, int]
 
@@ -58,8 +59,10 @@ class Timeline:
             stamp, next_stamp = self._stamps[index : index + 2]
             latest_s = self._latest_s[index + 1] - _get_min_duration_s(stamp, next_stamp)
             self._estimates_s[index] = self._latest_s[index] = min(self._latest_s[index], latest_s)
-            if arrivals[index + 1][1] - arrivals[index][1] <= MAX_BURST_INTERVAL_S:
-                planned_s = self._estimates_s[index + 1] - _get_duration_s(stamp, next_stamp)
+            planned_s = self._estimates_s[index + 1] - _get_duration_s(stamp, next_stamp)
+            is_burst = arrivals[index + 1][1] - arrivals[index][1] <= MAX_BURST_INTERVAL_S
+            is_late = planned_s + MAX_SLEEP_ERROR_S < self._latest_s[index]
+            if is_burst or (is_late and self._are_sleeps_planned(next_stamp, arrivals[index + 1][1])):
                 planned_s = max(planned_s, self._get_earliest_s(stamp))
                 self._estimates_s[index] = min(planned_s, self._latest_s[index])
 
@@ -91,6 +94,24 @@ class Timeline:
             latest_s = min(latest_s, estimate_s + MAX_SLEEP_ERROR_S)
         first_s = max(earliest_s, min(forward_s, estimate_s))
         return ScanTime(earliest_s, estimate_s, latest_s, first_s, min(latest_s, max(backward_s, estimate_s)))
+
+    def _are_sleeps_planned(self, stamp: Stamp, arrival_s: int) -> bool:
+        """Whether a recent sleep before `stamp` has lasted as planned, and no later one has ended early.
+
+        Reports that arrive faster than those sleeps allow then come from a backlog, however slowly it moves.
+        Two tokens show the first. A token and a later arrival prove the second, even if either is delayed.
+        """
+        stamps, times_s = self._token_stamps, self._earliest_s
+        stop = bisect_right(stamps, stamp)
+        for index in reversed(range(max(1, stop - MAX_CHECKED_TOKEN_COUNT), stop)):
+            planned_s = _get_duration_s(stamps[index - 1], stamps[index])
+            if (
+                stamps[index - 1].boot != stamps[index].boot
+                and planned_s > MIN_CHECKED_SLEEP_S
+                and abs(times_s[index] - times_s[index - 1] - planned_s) <= MAX_SLEEP_ERROR_S
+            ):
+                return times_s[index] + _get_duration_s(stamps[index], stamp) <= arrival_s + MAX_SLEEP_ERROR_S
+        return False
 
     def _get_earliest_s(self, stamp: Stamp) -> int:
         stamps, earliest_s = self._token_stamps, 0
