@@ -34,6 +34,7 @@ REPLY_PIECE_SIZE_BYTES = 2**20
 MIN_STATUS_ANSWERS = 2
 # After this many passes over the nodes that reach only followers, a change asks one of them to take over.
 TAKEOVER_PASS_COUNT = 2
+HEADERS = {"User-Agent": "maskvote"}
 LOOKUP_PATH = "/v1/sensor-lookup"  # a read, although its method is POST
 
 ViewT = TypeVar("ViewT")
@@ -245,7 +246,7 @@ class ApiClient:
                 )
             error_type, self.node_identities[address] = UnavailableError, identity
             connection.sock.settimeout(timeout_s)
-            connection.request(request.method, f"{request.path}?{query}", request.body)
+            connection.request(request.method, f"{request.path}?{query}", request.body, HEADERS)
             response = connection.getresponse()
             if request.read_reply is not None and response.status == http.HTTPStatus.OK:
                 request.read_reply(iter(partial(response.read, REPLY_PIECE_SIZE_BYTES), b""))

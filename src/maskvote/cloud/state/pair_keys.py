@@ -12,7 +12,13 @@ from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, add_report_keys, 
 from maskvote.errors import InputError
 from maskvote.protocol.keys import Identity, get_gateway_name
 from maskvote.protocol.registry import Fleet, Topology
-from maskvote.protocol.sealed_keys import CLOUD_RECIPIENT, KEY_ID_TYPE, KEY_TYPE, SealedKeys
+from maskvote.protocol.sealed_keys import (
+    CLOUD_RECIPIENT,
+    KEY_ID_TYPE,
+    KEY_TYPE,
+    SealedKeys,
+    split_cloud_secrets,
+)
 
 PAIR_KEYS_PART = "pair_keys"
 
@@ -157,6 +163,11 @@ def _validate_keys(keys: SealedKeys) -> None:
         )
     if (keys.get_key_ids()[1:] <= keys.get_key_ids()[:-1]).any():
         raise InputError(f"gateway {keys.gateway}: key_ids is not ascending")
+    if keys.gateway == CLOUD_RECIPIENT and not split_cloud_secrets(keys.sealed_secret):
+        raise InputError(
+            "the report keys lack the cloud nodes' sealed_secret, as from a release before 0.4.0; upgrade "
+            "maskvote on this machine, and run `maskvote sensors bundle`"
+        )
 
 
 def list_gateways_without_keys(state: ClusterState) -> list[int]:
