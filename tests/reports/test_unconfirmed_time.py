@@ -37,7 +37,7 @@ def test_the_first_cloud_node_to_start_dates_no_report_by_the_gateways_clocks(er
 
 
 def test_a_suspended_cloud_node_backdates_no_report():
-    """Both of its clocks lose the pause, so they still agree with each other and with the earlier readings."""
+    """Both of its clocks lose the pause, so they agree with each other and with the earlier readings."""
     cluster = ReportCluster()
     suspended = cluster.clouds[2]
     cut_links(cluster, suspended, cluster.clouds[:2])
