@@ -3,7 +3,7 @@
 import pytest
 
 from maskvote.cloud.api.status import build_status
-from maskvote.cloud.reports import catch_up
+from maskvote.cloud.reports import catch_up, service
 from maskvote.cloud.reports.records import Record
 from maskvote.protocol.report_backhaul import BucketRows
 from maskvote.runtime.store import find_damaged_rows
@@ -124,6 +124,7 @@ def test_a_current_node_replaces_a_leader_that_copies(monkeypatch):
     start_endless_copy(cluster, monkeypatch, cloud, {})
     cluster.scheduler.run_for(2)
     assert build_status(cluster.leader).clouds[2].state == "catching_up"
+    assert not build_status(cloud.node).are_reports_current
     cloud.node.log.request_leadership()
     cluster.wait_until(lambda: None if cloud.node.log.is_leader else "it does not lead", 5, 0.01)
     cluster.scheduler.run_for(4)
@@ -161,3 +162,18 @@ def test_a_damaged_completion_record_counts_as_an_incomplete_copy():
     assert not cloud.node.reports.catch_up.is_complete
     wait_until_current(cluster, cloud)
     assert not find_damaged_rows(cloud.disk)
+
+
+def test_no_district_counts_as_reported_after_all_nodes_were_paused_until_its_gateway_reports_again():
+    cluster = create_cluster()
+    reports = cluster.clouds[0].node.reports
+    assert reports.list_reported_districts().all()
+    for cloud in cluster.clouds:
+        cloud.pause()
+    cluster.gateways[0].kill()
+    cluster.scheduler.run_for(service.MAX_PAUSE_S + 2)
+    for cloud in cluster.clouds:
+        cloud.resume()
+    assert not reports.list_reported_districts().any()
+    cluster.scheduler.run_for(15)
+    assert reports.list_reported_districts().tolist() == [False, True, True]

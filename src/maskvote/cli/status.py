@@ -67,7 +67,7 @@ def _find_unready_nodes(client: "ApiClient") -> str | None:
     for row in status.clouds:
         own_status = client.get_node_status(row.client_address)
         is_current = own_status and own_status.is_caught_up and own_status.commit_index >= status.commit_index
-        if row.state == "down" or own_status is None or not is_current:
+        if row.state == "down" or own_status is None or not (is_current and own_status.are_reports_current):
             unready.append(row.node)
         elif row.state != "leader":  # Without a link between the followers, the leader cannot be restarted.
             unready += [

@@ -81,7 +81,7 @@ class FieldReader:
         return self._gauges
 
     def take_snapshot(self, is_current: bool = True) -> FieldSnapshot:
-        return self._node.field.take_snapshot(is_current)
+        return self._node.field.take_snapshot(is_current and self._node.reports.is_current)
 
     async def _wait_for_snapshot(self, is_current: bool = True) -> FieldSnapshot:
         """Let the derivation finish, unless it has a backlog, so that a read shows the preceding command."""

@@ -68,6 +68,7 @@ def build_status(node: CloudNode) -> Status:
         cloud_registry=_build_cloud_registry(node.state.topology),
         delayed_round=delayed_round,
         commit_index=log.commit_index,
+        are_reports_current=node.reports.is_current,
         advice=find_advice(reason if health == "stalled" else absence),
     )
 

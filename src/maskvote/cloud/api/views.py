@@ -90,6 +90,7 @@ class Status(msgspec.Struct, frozen=True):
 
     `is_current`: a quorum has confirmed that the view includes every command acknowledged before the request.
     `delayed_round` is the open round if it cannot commit. `advice` says what to do about `reason`.
+    `are_reports_current`: that node has caught up with the other cloud nodes' reports and alarms.
     """
 
     node: str
@@ -108,6 +109,7 @@ class Status(msgspec.Struct, frozen=True):
     delayed_round: int | None = None
     advice: str = ""
     commit_index: int = 0
+    are_reports_current: bool = True
 
 
 class Configuration(msgspec.Struct, frozen=True, kw_only=True):

@@ -30,6 +30,7 @@ from maskvote.runtime.host import Callback, Host
 
 TICK_INTERVAL_S = 1.0
 UNREPORTED_TIMEOUT_S = 86400
+MAX_PAUSE_S = 60.0  # A longer one counts like a restart for the districts that have reported.
 # The gateways' queues wait this long for an incomplete copy, since inserting a row is far cheaper than
 # merging it, and the copy's cursors skip most of each queue.
 MAX_UPLOAD_DELAY_S = 3600
@@ -56,12 +57,13 @@ class ReportService:
         self.records.on_loss = self._request_sensor_reports
         self._gateways: dict[str, None] = {}  # an ordered set
         self._sent_token = b""
-        self._boot_s = host.duration_clock.get_time_s()
+        self._reading_start_s = host.duration_clock.get_time_s()  # of the gateways' queues
+        self._tick_s = host.clock.get_time_s()
         self._load_callbacks: list[Callback] = []
         self._deletion_count = 0
         self._checked_incarnation: int | None = None
         self._is_reading_uploads = self.catch_up.is_complete
-        self._upload_deadline_s = self._boot_s + MAX_UPLOAD_DELAY_S
+        self._upload_deadline_s = self._reading_start_s + MAX_UPLOAD_DELAY_S
 
     @property
     def is_loaded(self) -> bool:
@@ -105,7 +107,8 @@ class ReportService:
 
         That is so once its first enrolled gateway has sent all that it had, or has failed to for a day.
         """
-        is_overdue = self._host.duration_clock.get_time_s() - self._boot_s > UNREPORTED_TIMEOUT_S
+        self._check_pause()
+        is_overdue = self._host.duration_clock.get_time_s() - self._reading_start_s > UNREPORTED_TIMEOUT_S
         first_gateways = self._state.compute_cached("first_gateways", ["topology"], self._list_first_gateways)
         return np.asarray(self._uploads.is_complete[first_gateways] | is_overdue)
 
@@ -210,6 +213,7 @@ class ReportService:
 
     def _run_tick(self) -> None:
         self._host.clock.call_later(TICK_INTERVAL_S, self._run_tick)
+        self._check_pause()
         self.clock.check_own_clock()
         self.clock.request_due_readings()
         self._send_token()
@@ -226,9 +230,19 @@ class ReportService:
         if not self._state.log.is_caught_up:
             self._upload_deadline_s = now_s + MAX_UPLOAD_DELAY_S
         if self.catch_up.is_complete or now_s >= self._upload_deadline_s:
-            self._is_reading_uploads = True
-            for gateway in self._gateways:
-                self._uploads.request_reports(parse_node_name(gateway)[1])
+            self._start_reading()
+
+    def _check_pause(self) -> None:
+        """If all cloud nodes were paused, only the gateways know of the contacts since then."""
+        previous_s, self._tick_s = self._tick_s, self._host.clock.get_time_s()
+        if self._is_reading_uploads and self._tick_s > previous_s + MAX_PAUSE_S:
+            self._start_reading()
+
+    def _start_reading(self) -> None:
+        self._is_reading_uploads, self._reading_start_s = True, self._host.duration_clock.get_time_s()
+        self._uploads.is_complete[:] = False
+        for gateway in self._gateways:
+            self._uploads.request_reports(parse_node_name(gateway)[1])
 
     def _send_token(self, new_gateway: str | None = None) -> None:
         """Send a new token to all gateways, or the current one to `new_gateway`."""
