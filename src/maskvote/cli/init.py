@@ -10,7 +10,7 @@ import typer
 from maskvote.atomic_files import create_directory, require_empty_directory
 from maskvote.cli.radio_options import BroadcastAddress, GatewayDutyCycle, validate_radio_options
 from maskvote.errors import InputError
-from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, load_calendar
+from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, parse_time_zone
 from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, RadioSettings
 
 
@@ -80,7 +80,7 @@ def run_init_command(
         broadcast_address=validate_radio_options(gateway_duty_cycle, broadcast_address) or "",
     )
     require_empty_directory(output_directory)
-    time_zone = load_calendar(_get_local_time_zone() if time_zone is None else time_zone).zone.key
+    time_zone = parse_time_zone(_get_local_time_zone() if time_zone is None else time_zone)
     start_model, feature_version = None if model is None else load_model(model), FEATURE_VERSION
     if start_model is not None:
         if (mask_bits_per_weight, width) != (None, None):
@@ -149,7 +149,7 @@ def _get_local_time_zone() -> str:
     import tzlocal
 
     try:
-        return load_calendar(tzlocal.get_localzone_name() or DEFAULT_TIME_ZONE).zone.key
+        return parse_time_zone(tzlocal.get_localzone_name() or DEFAULT_TIME_ZONE)
     except (KeyError, InputError):
         return DEFAULT_TIME_ZONE
 

@@ -12,7 +12,7 @@ import typer
 from maskvote.cli.operator_options import ChangeSession, CsvOption, Session
 from maskvote.cli.output import print_json, print_rows, print_structs
 from maskvote.errors import InputError
-from maskvote.field.night_calendar import NightCalendar, load_calendar
+from maskvote.field.night_calendar import NightCalendar, load_calendar, parse_time_zone
 from maskvote.recordings.dates import DateOrder
 from maskvote.time_format import format_times
 
@@ -43,7 +43,7 @@ def run_import_command(
     def fetch_cluster_zone() -> str:
         return session.client.get_view("configuration", Configuration).time_zone
 
-    time_zone = fetch_cluster_zone() if time_zone is None else time_zone
+    time_zone = parse_time_zone(fetch_cluster_zone() if time_zone is None else time_zone)
     rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, load_calendar(time_zone).zone)
     _omit_future_labels(rows, load_calendar(fetch_cluster_zone()))
     if not rows.sensors:

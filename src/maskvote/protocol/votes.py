@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Sequence
 from enum import IntEnum
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -56,5 +57,5 @@ class Outcome(IntEnum):
 
 class UncountedVote(msgspec.Struct, frozen=True, array_like=True, order=True):
     round_number: int
-    sensor_index: int
+    sensor_index: Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
     outcome: Outcome

@@ -10,7 +10,7 @@ _SHARED_NAMES = """
 """
 _CLOUD_NAMES = """
     deferred_reports pulled_report_rows rejected_report stored_reports unverified_reports
-    alarm_rule_failures rejected_release_offer
+    alarm_rule_failures rejected_release_offer row_errors
     aggregation_failures rejected_api_forbidden rejected_api_invalid rejected_broken_chain
     rejected_log_entry rejected_log_sender rejected_malformed_report rejected_part_hash
     rejected_unrequested_report rejected_witness_ballot rejected_witness_header relay_fallbacks

@@ -13,6 +13,7 @@ from typing import Any, Protocol, TypeVar
 
 from maskvote.errors import StorageError
 from maskvote.protocol.keys import Identity
+from maskvote.runtime.row_errors import RowErrors
 from maskvote.runtime.store import Store
 
 ResultT = TypeVar("ResultT")
@@ -131,6 +132,7 @@ class Host:
         self.get_random_bytes = get_random_bytes
         self.scrub_interval_s = SCRUB_INTERVAL_S
         self.counters: defaultdict[str, int] = defaultdict(int)  # Counter's `+=` takes twice as long.
+        self.row_errors = RowErrors(self.counters)
         # The transport adds each peer whose message is still arriving, and each cloud node that sends any
         # bytes. The state machine removes it.
         self.partial_read_peers: set[str] = set()

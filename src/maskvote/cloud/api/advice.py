@@ -49,6 +49,13 @@ _ADVICE_BY_PATTERN = {
     ),
     r"districts without a gateway": "Give each such district a gateway with `maskvote districts assign`.",
     r"damaged log entries": "They are repaired from another cloud node if one has them. Check that disk.",
+    r"cannot be processed": (
+        "Their alarms and labels are not updated; those of all other sensors are. This is a bug: report it "
+        "with the traceback in the cloud node's log."
+    ),
+    r"lacks the time zone": (
+        "Upgrade the Python package tzdata on every cloud node, or run `maskvote configure --time-zone ZONE`."
+    ),
     r"gateways serve version|catching up|elect|recovering|past its deadline": (
         "This normally ends by itself. If it lasts, read the nodes' logs and `maskvote_rejected_total`."
     ),

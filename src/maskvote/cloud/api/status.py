@@ -7,6 +7,7 @@ import numpy as np
 from maskvote.cloud.api.advice import find_advice
 from maskvote.cloud.api.radio_summary import summarize_radio
 from maskvote.cloud.api.views import Health, NodeRow, NodeState, RoundProgress, Status
+from maskvote.cloud.field.tables import get_calendar
 from maskvote.cloud.node import CloudNode, RoundStatus
 from maskvote.cloud.reports.pending_reports import get_pending_reports
 from maskvote.cloud.state.operators import CloudRecord, CloudRegistry
@@ -33,7 +34,7 @@ def build_status(node: CloudNode) -> Status:
     round_status, log = node.get_status(), node.log
     clouds, gateways = _list_clouds(node, round_status), _list_gateways(node, round_status)
     absence = _describe_absence(node.state.topology, [*clouds, *gateways]) + _describe_damage(node)
-    absence += _describe_missing_reports(node)
+    absence += _describe_missing_reports(node) + _describe_unusable_input(node)
     keyless = _format_names(
         "gateways that lack sensor keys (run `sensors bundle`, or else `nodes replace`)",
         list(map(get_gateway_name, node.list_keyless_gateways())),
@@ -137,6 +138,15 @@ def _describe_missing_reports(node: CloudNode) -> str:
     if node.log.is_leader and not node.reports.is_current:
         return "; the leader is catching up with the other cloud nodes' reports"
     return ""
+
+
+def _describe_unusable_input(node: CloudNode) -> str:
+    names, calendar = node.state.sensor_names, get_calendar(node.state)
+    sensors = [names[sensor] for sensor in node.host.row_errors.list_sensors() if sensor < len(names)]
+    text = _format_names("sensors whose stored data cannot be processed", sensors)
+    if not calendar.is_zone_known:
+        text += f"; this node lacks the time zone {calendar.time_zone!r}, and counts nights in UTC"
+    return text
 
 
 def _find_stall_reason(

@@ -80,7 +80,8 @@ class VerdictWatcher:
             self._queue = self._queue or self._list_changed_alarms()
             for key in list(islice(self._queue, CHECKS_PER_STEP)):
                 del self._queue[key]
-                self._check_alarm(key)
+                with self._host.row_errors.isolate_sensor("verdict", key >> SENSOR_SHIFT):
+                    self._check_alarm(key)
             if self._pending and self._state.log.is_leader and not self._is_proposing:
                 self._is_proposing = True
                 self._proposer.submit_change(self._build_change, self._end_proposal)

@@ -144,7 +144,9 @@ class StageMonitor:
             self._update_sample()
             self._queue_relabelled_sensors()
             for sensor in list(islice(self._queue, SENSORS_PER_STEP)):
-                self._count_clips(sensor)
+                with self._host.row_errors.isolate_sensor("stage", sensor):
+                    self._count_clips(sensor)
+                del self._queue[sensor]
             if self._queue:
                 delay_s = STEP_DELAY_S
             else:
@@ -203,7 +205,6 @@ class StageMonitor:
         labels, row = self._labels.read_rows(sensor), self._rows[sensor]
         self._sample.counts[row] = count_paired_clips(journals, labels, deployed, self._numbers[1])
         self._sample.label_strata[row], self._comparison = find_label_strata(labels, now_s), None
-        del self._queue[sensor]
 
     def _assess_stage(self) -> Assessment | None:
         staged, comparison = self._state.releases.staged, self.get_comparison()

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.cloud.state.cluster_state import ClusterState
-from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, NightCalendar, load_calendar
+from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, NightCalendar, load_calendar, parse_time_zone
 from maskvote.field.nights import DEFAULT_RULE, AlarmRule
 from maskvote.field.operating_point import DEFAULT_FALSE_ALARMS_PER_1000
 from maskvote.protocol.field_messages import LABEL_ROW, Rows
@@ -117,5 +117,5 @@ def configure_alarms(
     if false_alarms_per_1000 not in (None, policy.false_alarms_per_1000):
         policy = replace(policy, false_alarms_per_1000=false_alarms_per_1000, estimated_per_1000=None)
     if time_zone is not None:
-        policy = replace(policy, time_zone=load_calendar(time_zone).zone.key)
+        policy = replace(policy, time_zone=parse_time_zone(time_zone))
     return {} if policy == get_alarm_policy(state) else {POLICY_PART: policy}
