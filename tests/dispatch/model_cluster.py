@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from contextlib import contextmanager
+from functools import reduce
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -12,7 +13,7 @@ from maskvote.cloud.dispatch import verdicts
 from maskvote.cloud.dispatch.event_stream import EventStream
 from maskvote.cloud.field import calibration, monitor
 from maskvote.cloud.field.tables import POLICY_PART, TrustedScores, get_alarm_policy
-from maskvote.cloud.reports.backup_pages import export_pages, merge_pages
+from maskvote.cloud.reports.backup_pages import export_pages, extend_pages_hash
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.field import operating_point
@@ -81,7 +82,8 @@ class ModelCluster(DispatchCluster):
             machine.set_clock_offset(self._offset_s + self._clock_errors_s.get(machine.name, 0))
 
     def wait_until_settled(self):
-        self.wait_for(lambda: all(self.get_node(i).field.monitor.is_ready for i in self.list_running()))
+        nodes = list(map(self.get_node, self.list_running()))
+        self.wait_for(lambda: all(node.reports.is_current and node.field.monitor.is_ready for node in nodes))
         self.scheduler.run_for(SETTLING_TIME_S)
 
     def list_running(self):
@@ -133,8 +135,12 @@ class ModelCluster(DispatchCluster):
             cloud.restore_disk({})
         restart_machines(*self.clouds)
         self.scheduler.run_for(2)
-        list(merge_pages(self.clouds[0].node.reports, pages))
-        self.run_recovery(backup)
+        self.clouds[0].node.report_restorer.stage_pages(b"", pages)
+        self.clouds[0].host.flush()
+        request = commands.CommandRequest(f"restore-{self.now_s:.0f}", commands.RecordRecovery(0))
+        self._wait_for_result(
+            self.start_recovery(request, backup, pages_hash=reduce(extend_pages_hash, pages, b""))
+        )
 
     def rotate_key(self, sensor):
         self.run_command(commands.RotateSensorKeys([self.sensors[sensor].name]), is_immediate=True)

@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from maskvote.cloud.dispatch.actions import get_actions
 from maskvote.cloud.field import closure_labels
 from maskvote.cloud.state import commands
+from maskvote.field.nights import THRESHOLD_BIN, AlarmRule
 from maskvote.protocol.field_messages import LABEL_ROW, LabelValue
 from tests.dispatch.dispatch_harness import format_day
 from tests.dispatch.model_check import create_batch
@@ -117,6 +119,20 @@ def test_a_verdict_overrides_only_the_imports_before_its_closure(cluster, earlie
     assert cluster.read_labels(None, 0, [23, 47]) == [expected, "no_leak"]
     cluster.run_action(commands.ReopenAlarms, "0-1")
     assert cluster.list_ranges() == [("leak", 0, 24)] * (later is not UNKNOWN)
+
+
+def test_a_node_withdraws_a_verdict_that_it_has_derived_with_an_outdated_rule(cluster, monkeypatch):
+    report_nights(cluster, "LLL")
+    cluster.close_alarms("0-1", repaired="now")
+    cloud = next(index for index in range(3) if cluster.clouds[index] is not cluster.find_leader())
+    deriver = cluster.get_node(cloud).field.deriver
+    with monkeypatch.context() as patch:
+        policy = replace(deriver.get_policy(), rule=AlarmRule(THRESHOLD_BIN - 16, 3))
+        patch.setattr(deriver, "get_policy", lambda: policy)
+        report_nights(cluster, "N?N", 3)
+        assert cluster.list_cells("status", cloud=cloud) == ["0-1 reopened"]
+    cluster.wait_until_settled()
+    assert (cluster.list_cells(cloud=cloud), list_actions(cluster)) == ([], ["closed"])
 
 
 def test_the_verdict_of_a_closure_without_a_reservation_fills_only_unlabelled_time():

@@ -51,6 +51,13 @@ def test_a_node_that_was_down_during_a_release_ends_no_alarm(cluster, disk):
     assert_histories(cluster, ["1 leak"])
 
 
+def test_a_node_that_was_paused_during_a_release_ends_no_alarm(cluster):
+    cluster.pause_cloud(2)
+    hide_nights_of_open_alarm(cluster)
+    cluster.end_fault()
+    assert_histories(cluster, ["1 leak"])
+
+
 @pytest.mark.parametrize("is_upgraded", [False, True])
 def test_a_restore_ends_no_alarm(cluster, is_upgraded):
     hide_nights_of_open_alarm(cluster)

@@ -51,8 +51,7 @@ class DispatchService:
 
     def get_stream_version(self) -> object:
         """Return a value that changes with any input of EventStream."""
-        actions = self.verdicts.get_shown_actions()
-        return self._event_change_count, self._state.log.commit_index, len(actions.data)
+        return self._event_change_count, self._state.log.commit_index, self.verdicts.change_count
 
     def _count_event_change(self, _: int) -> None:
         self._event_change_count += 1
@@ -63,7 +62,7 @@ class DispatchService:
         return DispatchSnapshot(field, get_sites(self._state), actions, incarnation)
 
     def plan_command(self, command: DispatchCommand, operator_name: str) -> CommandPlan:
-        if not self._reports.is_synchronized:
+        if not self._reports.is_current:
             raise NotLeaderError("this cloud node is still copying the other nodes' alarms")
         calendar, now_s = get_calendar(self._state), self._reports.clock.get_time_s()
         repair_range_s = None

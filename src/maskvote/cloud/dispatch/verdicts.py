@@ -41,7 +41,13 @@ class VerdictWatcher:
         self._checked_rule: object = None
         self._queue: dict[int, None] = {}  # an ordered set of alarms
         self._timer: Timer | None = None
-        self._is_proposing = False
+        self._is_proposing, self._change_count = False, 0
+
+    @property
+    def change_count(self) -> int:
+        """It rises with each change of `get_shown_actions`."""
+        self.handle_log_change()
+        return self._change_count
 
     @property
     def is_idle(self) -> bool:
@@ -68,6 +74,7 @@ class VerdictWatcher:
     def _set_pending(self, pending: dict[int, tuple[int, Action]]) -> None:
         self._pending, verdicts = pending, [verdict for _, verdict in pending.values()]
         self._shown = self._committed.append_actions(verdicts) if verdicts else self._committed
+        self._change_count += 1
 
     def _schedule_step(self, delay_s: float) -> None:
         if self._timer is not None:
@@ -82,7 +89,8 @@ class VerdictWatcher:
                 del self._queue[key]
                 with self._host.row_errors.isolate_sensor("verdict", key >> SENSOR_SHIFT):
                     self._check_alarm(key)
-            if self._pending and self._state.log.is_leader and not self._is_proposing:
+            can_commit = self._state.log.is_leader and self._reports.is_current and not self._is_proposing
+            if self._pending and can_commit:
                 self._is_proposing = True
                 self._proposer.submit_change(self._build_change, self._end_proposal)
         self._schedule_step(STEP_DELAY_S if self._queue else SWEEP_INTERVAL_S)
@@ -109,15 +117,19 @@ class VerdictWatcher:
 
     def _check_alarm(self, key: int) -> None:
         index = int(self._committed.find_latest_indexes(np.array([key]))[0])
-        if key in self._pending or index < 0 or self._committed.rows["status"][index] != Status.CLOSED:
+        if index < 0 or self._committed.rows["status"][index] != Status.CLOSED:
             return
         # The events must include the nights. The sensor's update will queue the alarm again.
         if self._deriver.summaries.get_rows()["due_s"][key >> SENSOR_SHIFT] == OUTDATED:
             return
         facts = self._records.read_facts(key)
         closure, now_s = self._committed.read_action(index), self._reports.clock.get_time_s()
-        if facts.events and (verdict := find_verdict(closure, facts, get_calendar(self._state), now_s)):
-            self._set_pending(self._pending | {key: (index, verdict)})
+        verdict = find_verdict(closure, facts, get_calendar(self._state), now_s) if facts.events else None
+        held = self._pending[key][1] if key in self._pending else None
+        # A verdict from incomplete inputs is withdrawn, since no leader would commit it.
+        if (verdict and verdict.kind) != (held and held.kind):
+            others = {other: pair for other, pair in self._pending.items() if other != key}
+            self._set_pending(others if verdict is None else others | {key: (index, verdict)})
 
     def _build_change(self, _: ClusterState) -> Change:
         self.handle_log_change()
