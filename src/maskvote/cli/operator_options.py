@@ -108,6 +108,8 @@ class ChangeSession(Session):
             print_json(result)
         else:
             print(f"Committed as entry {result.entry_index}; the version is {result.version}. {message}")
+            if result.alarm_ids:
+                print(f"Alarms: {', '.join(result.alarm_ids)}")
 
 
 @dataclass(frozen=True)

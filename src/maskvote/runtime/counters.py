@@ -7,10 +7,11 @@ _SHARED_NAMES = """
     backhaul_bytes_received backhaul_bytes_sent damaged_rows partial_gateway_reads rejected_failed_message
     rejected_foreign_district rejected_incompatible_release rejected_malformed_message
     rejected_unauthorized_peer rejected_unread_messages full_handshakes rejected_overload resumed_handshakes
+    row_errors
 """
 _CLOUD_NAMES = """
     deferred_reports pulled_report_rows rejected_report stored_reports unverified_reports
-    alarm_rule_failures rejected_release_offer row_errors
+    alarm_rule_failures rejected_release_offer
     aggregation_failures rejected_api_forbidden rejected_api_invalid rejected_broken_chain
     rejected_log_entry rejected_log_sender rejected_malformed_report rejected_part_hash
     rejected_unrequested_report rejected_witness_ballot rejected_witness_header relay_fallbacks

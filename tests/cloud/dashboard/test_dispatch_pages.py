@@ -127,6 +127,68 @@ def test_a_dispatcher_takes_an_alarm_from_the_map_to_a_label(cluster):
         assert page.problems == [] and all(url.startswith(relay.url) for url in page.requested_urls)
 
 
+def freeze_list(page):
+    """The page keeps a section in which text is selected."""
+    page.evaluate("getSelection().selectAllChildren(document.querySelector('#alarms p'))")
+
+
+def list_labelled_sensors(cluster):
+    return [(row["sensor_id"], row["label"]) for row in cluster.run_json("labels", "list")]
+
+
+@needs_chromium
+def test_an_action_changes_only_what_its_dispatcher_has_seen(cluster):
+    with open_dashboard(cluster, "dispatcher") as (page, relay):
+        # A colleague assigns a crew after the selection, and the page shows that before the click.
+        page.check("#alarm-table input[value='s1-0-1']")
+        page.fill("#action-form [name=assignee]", "South")
+        run_action(page, "s1-0-1", "Acknowledge", "Only Assign stores the crew")
+        cluster.run("alarms", "assign", "s1-0-1", "--to", "North")
+        page.locator("[data-alarm='s1-0-1']", has_text="North").wait_for()
+        run_action(page, "s1-0-1", "Assign", "assigned to 'North' by admin")
+        run_action(page, "s1-0-1", "Assign")
+        assert read_alarms(page)["s1-0-1"][8] == "South"
+
+        # A colleague closes the alarm, and the page is stale.
+        page.check("#alarm-table input[value='s1-0-1']")
+        page.select_option("[name=outcome]", "no_leak")
+        freeze_list(page)
+        cluster.run("alarms", "close", "s1-0-1", "--outcome", "leak")
+        page.get_by_role("button", name="Close").dispatch_event("click")
+        page.locator("#action-result", has_text="closed as leak by admin").wait_for()
+        assert list_labelled_sensors(cluster) == [("s1-0", "leak")] and "s1-0-1" not in read_alarms(page)
+
+        # The reply to a closure is lost, and a colleague reopens the alarm.
+        page.check("#alarm-table input[value='s2-0-1']")
+        freeze_list(page)
+        page.route(
+            relay.url,
+            lambda route: drop_reply(route) if route.request.method == "POST" else route.continue_(),
+        )
+        page.get_by_role("button", name="Close").dispatch_event("click")
+        page.locator("#action-result.critical", has_text="fetch").wait_for()
+        page.unroute(relay.url)
+        cluster.run("alarms", "reopen", "s2-0-1")
+        page.get_by_role("button", name="Close").dispatch_event("click")
+        page.locator("#action-result", has_text="reopened by admin").wait_for()
+        run_action(page, "s2-0-1", "Close", "done for s2-0-1")
+
+        # A filter hides one member of a group.
+        cluster.run("alarms", "reopen", "s1-0-1")
+        (cluster.directory / "site.csv").write_text("sensor_id,latitude,longitude\ns1-0,59.9005,10.7\n")
+        cluster.run("sensors", "update", cluster.directory / "site.csv")
+        page.goto(f"{relay.url}?district=d0")
+        page.select_option("[name=outcome]", "leak")
+        run_action(page, "s0-0-g1", "Close", "done for s0-0-1, s0-1-1.")
+        assert [row["alarm_id"] for row in cluster.run_json("alarms")] == ["s1-0-1"]
+        assert "Alarms: s1-0-1" in cluster.run("alarms", "acknowledge", "s0-0-g1")
+
+
+def drop_reply(route):
+    route.fetch(headers=route.request.all_headers())
+    route.abort()
+
+
 @needs_chromium
 def test_a_reader_gets_only_the_named_servers_tiles_and_still_sees_the_alarms_in_an_outage(cluster):
     requests = []
@@ -157,6 +219,7 @@ def test_a_reader_gets_only_the_named_servers_tiles_and_still_sees_the_alarms_in
 def mock_relay():
     with pytest.MonkeyPatch.context() as monkeypatch:
         client = Mock(timeout_s=1)
+        client.run_command.return_value.alarm_ids = ["s0-0-1"]
         monkeypatch.setattr(relay_module, "ApiClient", lambda *_: client)
         with serve_requests(relay_module.DashboardRelay(client, 0, group_radius_m=50)) as relay:
             yield relay, client.run_command
@@ -187,7 +250,7 @@ def test_only_the_own_page_can_send_an_action_and_only_a_dispatchers(mock_relay)
     assert post_action(relay, "", **{"Content-Length": "9" * 5000})[0] == 400
     assert post_action(relay, json.dumps(ACKNOWLEDGMENT | {"command": {"action": "pause"}}))[0] == 400
     run_command.assert_not_called()
-    assert post_action(relay, body, Host="localhost:8080") == (200, "")
+    assert post_action(relay, body, Host="localhost:8080") == (200, "s0-0-1")
     (command,), options = run_command.call_args
     assert (command.alarm_ids, command.group_radius_m, options) == (
         ["s0-0-1"],

@@ -137,6 +137,13 @@ class ActionTable:
         """Return the last row of each alarm, or -1."""
         return take_values(self.latest_indexes, find_keys(self.latest_rows["key"], keys), -1)
 
+    def list_revisions(self, indexes: NDArray[np.intp]) -> list[int]:
+        """Return a number for each row that no other action of its alarm has, or 0 for the index -1."""
+        entries, kinds = (
+            take_values(self.rows[name], indexes).astype(np.int64) for name in ("entry", "kind")
+        )
+        return list((entries * len(ActionKind) + kinds).tolist())
+
     def read_latest_actions(self, keys: Sequence[int]) -> list[Action]:
         """An alarm without any action has the defaults of Action."""
         indexes = self.find_latest_indexes(np.array(keys, np.int64)).tolist()

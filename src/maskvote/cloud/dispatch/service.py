@@ -1,17 +1,25 @@
 """Joins the parts of this package, and prepares the dispatchers' commands."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+import numpy as np
+from msgspec import UNSET
+
 from maskvote.cloud.commands.fleet import find_sensors
-from maskvote.cloud.dispatch.actions import get_actions
+from maskvote.cloud.dispatch.actions import ActionKind, get_actions
 from maskvote.cloud.dispatch.alarm_keys import format_key, parse_id
 from maskvote.cloud.dispatch.closures import parse_repair_time
 from maskvote.cloud.dispatch.facts import AlarmFacts
 from maskvote.cloud.dispatch.records import AlarmRecords
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
-from maskvote.cloud.dispatch.targets import find_targets
-from maskvote.cloud.dispatch.transitions import CommandContext, build_action
+from maskvote.cloud.dispatch.targets import NamedAlarm, find_targets
+from maskvote.cloud.dispatch.transitions import (
+    CommandContext,
+    ExpectedRevision,
+    build_action,
+    describe_action,
+)
 from maskvote.cloud.dispatch.verdicts import VerdictWatcher
 from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.field.snapshot import FieldSnapshot
@@ -22,6 +30,7 @@ from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import CloseAlarms, DispatchCommand
 from maskvote.cloud.state.sites import get_sites
 from maskvote.errors import InputError
+from maskvote.field.night_calendar import NightCalendar
 from maskvote.protocol.field_messages import MAX_TIME_S
 from maskvote.recordings.tables import normalize_identifier
 from maskvote.runtime.host import Host
@@ -70,13 +79,54 @@ class DispatchService:
             if command.outcome != "leak":
                 raise InputError(f"repaired is given, but outcome is {command.outcome}; expected leak")
             repair_range_s = parse_repair_time(command.repaired, calendar, now_s)
-        parsed_ids, snapshot = list(map(parse_id, command.alarm_ids)), self.take_snapshot()
-        sensors = find_sensors(self._state, [normalize_identifier(id_.sensor_id) for id_ in parsed_ids])
-        ids = list(zip(sensors.tolist(), parsed_ids, strict=True))
+        ids, snapshot, seen, expected = self._parse_ids(command.alarm_ids), self.take_snapshot(), None, []
+        if command.expected_revisions is not UNSET:
+            seen = self._parse_ids(list(command.expected_revisions))
+            expected = [
+                ExpectedRevision(id_.text, id_.key, command.expected_revisions[id_.text]) for id_ in seen
+            ]
+            self._require_revisions(
+                expected, calendar
+            )  # A colleague's action may also have changed the groups.
+        repair_s = repair_range_s[0] if repair_range_s else MAX_TIME_S
         return CommandPlan(
-            CommandContext(command, operator_name, calendar, now_s, repair_range_s),
-            lambda: find_targets(snapshot, command, ids, repair_range_s[0] if repair_range_s else MAX_TIME_S),
+            CommandContext(command, operator_name, calendar, now_s, repair_range_s, tuple(expected)),
+            lambda: find_targets(snapshot, command, ids, repair_s, seen),
         )
+
+    def _parse_ids(self, texts: list[str]) -> list[NamedAlarm]:
+        parsed_ids = list(map(parse_id, texts))
+        sensors = find_sensors(self._state, [normalize_identifier(id_.sensor_id) for id_ in parsed_ids])
+        return list(map(NamedAlarm, texts, sensors.tolist(), parsed_ids))
+
+    def _require_revisions(self, expected: Sequence[ExpectedRevision], calendar: NightCalendar) -> None:
+        table = self.verdicts.get_shown_actions()
+        indexes = table.find_latest_indexes(np.array([item.key for item in expected], np.int64))
+        for item, index, revision in zip(
+            expected, indexes.tolist(), table.list_revisions(indexes), strict=True
+        ):
+            if revision != item.revision:
+                change = (
+                    "a restore has undone its actions"
+                    if index < 0
+                    else describe_action(table.read_action(index), calendar)
+                )
+                raise InputError(
+                    f"alarm {item.alarm_id!r} has changed since it was shown: {change}. "
+                    "This command has changed nothing"
+                )
+
+    def list_changed_alarms(self, entry_index: int) -> list[str]:
+        """Return the IDs of the alarms that the command in this entry has changed."""
+        rows, names = get_actions(self._state).rows, self._state.sensor_names
+        keys = rows["key"][
+            (rows["entry"] == entry_index) & (rows["kind"] < ActionKind.REPAIR_FAILED)
+        ].tolist()
+        events = (self.records.read_facts(key, has_nights=False).events for key in keys)
+        return [
+            format_key(names, key, held[0].restore_index if held else 0)
+            for key, held in zip(keys, events, strict=True)
+        ]
 
     def read_facts(self, context: CommandContext, key: int) -> AlarmFacts:
         """It takes up to 5 ms for a closure."""
@@ -86,6 +136,8 @@ class DispatchService:
         """Return the parts of the log's next entry. `facts` is by alarm."""
         if any(map(self.verdicts.has_pending_verdict, facts)):
             raise NotLeaderError("the leader is committing a verdict on this alarm's closure")
+        # Invariant: no entry lies between this check and the command's own.
+        self._require_revisions(context.expected_revisions, context.calendar)
         actions = []
         for previous in get_actions(self._state).read_latest_actions(list(facts)):
             alarm = facts[previous.key]

@@ -1,5 +1,6 @@
 """The effect of a dispatcher's command on one alarm's record."""
 
+from datetime import datetime
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,12 +15,19 @@ from maskvote.field.night_calendar import NightCalendar
 from maskvote.time_format import format_time
 
 
+class ExpectedRevision(NamedTuple):
+    alarm_id: str
+    key: int
+    revision: int
+
+
 class CommandContext(NamedTuple):
     command: DispatchCommand
     operator_name: str
     calendar: NightCalendar
     now_s: int
     repair_range_s: tuple[int, int] | None
+    expected_revisions: tuple[ExpectedRevision, ...] = ()
 
 
 def build_action(context: CommandContext, previous: Action, facts: AlarmFacts, entry: int) -> Action:
@@ -47,6 +55,18 @@ def build_action(context: CommandContext, previous: Action, facts: AlarmFacts, e
         return action._replace(kind=ActionKind.ASSIGNED, status=Status.ASSIGNED, details=details)
     status = Status.ASSIGNED if previous.status is Status.ASSIGNED else Status.ACKNOWLEDGED
     return action._replace(kind=ActionKind.ACKNOWLEDGED, status=status)
+
+
+def describe_action(action: Action, calendar: NightCalendar) -> str:
+    """Return what was done, by whom and when, in the cluster's time zone."""
+    details, text = action.details, action.kind.name.lower().replace("_", " ")
+    if action.kind is ActionKind.CLOSED:
+        text += f" as {details.outcome}"
+    elif action.kind is ActionKind.ASSIGNED:
+        text += f" to {details.assignee!r}"
+    if action.kind < ActionKind.REPAIR_FAILED:
+        text += f" by {details.operator}"
+    return f"{text} at {datetime.fromtimestamp(action.time_s, calendar.zone):%Y-%m-%d %H:%M %Z}"
 
 
 def _undo_closure(action: Action) -> Action:

@@ -19,6 +19,7 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
     `score` is the latest night's margin over the release's per-clip threshold. `label` is what a crew has
     found since the start. `night_count` nights since then have clips, or for a silent sensor lack them.
     An alarm in the state "clear" has ended, and still awaits its crew's outcome. A silence has no `group_id`.
+    `revision` changes with each action on the alarm; see a command's `expected_revisions`.
     """
 
     sensor_id: str
@@ -41,6 +42,7 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
     longitude: float | None
     address: str
     material: str
+    revision: int = 0
 
 
 class Alarms(msgspec.Struct, frozen=True):
@@ -68,7 +70,7 @@ class Alarms(msgspec.Struct, frozen=True):
 def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:
     """Return each alarm's values for ALARM_COLUMNS."""
     rows = map(msgspec.structs.astuple, view.alarms)
-    return [(*row[:3], row[3] and format_time(row[3]), *row[4:]) for row in rows]
+    return [(*row[:3], row[3] and format_time(row[3]), *row[4 : len(ALARM_COLUMNS)]) for row in rows]
 
 
 class AlarmEventRow(msgspec.Struct, frozen=True, gc=False):

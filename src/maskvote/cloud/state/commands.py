@@ -182,12 +182,20 @@ class ImportLabels(BaseCommand, frozen=True, tag="import_labels"):
 
 
 class DispatchCommand(BaseCommand, frozen=True, kw_only=True):
-    """`alarm_ids` may name groups, as linked by `group_radius_m`. A text that is None keeps its value."""
+    """`alarm_ids` may name groups, as linked by `group_radius_m`. A text that is None keeps its value.
+
+    `expected_revisions` has the `revision` of each alarm that the user has seen, by its ID. The command then
+    changes no other alarm, and none at all unless each still has that revision.
+    """
 
     alarm_ids: Annotated[list[Text], msgspec.Meta(min_length=1, max_length=1000)]
     work_order: Text | None = None
     comment: Text | None = None
     group_radius_m: Annotated[int, msgspec.Meta(ge=0, le=MAX_GROUP_RADIUS_M)] = DEFAULT_GROUP_RADIUS_M
+    # UNSET is omitted from the command's digest, which a retry across an upgrade must repeat.
+    expected_revisions: Annotated[dict[Text, int], msgspec.Meta(max_length=1000)] | msgspec.UnsetType = (
+        msgspec.UNSET
+    )
 
 
 class AcknowledgeAlarms(DispatchCommand, frozen=True, kw_only=True, tag="acknowledge_alarms"):
@@ -293,7 +301,13 @@ class CommandRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_immediate: bool = False
 
 
-class CommandResult(msgspec.Struct, frozen=True):
+class _OptionalResults(msgspec.Struct, frozen=True, kw_only=True):
+    alarm_ids: list[str] | msgspec.UnsetType = msgspec.UNSET
+
+
+class CommandResult(_OptionalResults, frozen=True):
+    """`alarm_ids` has the alarms that a dispatcher's command has changed."""
+
     command_id: str
     entry_index: int
     version: int

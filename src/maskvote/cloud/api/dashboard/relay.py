@@ -78,7 +78,8 @@ class DashboardRelay(ThreadingHTTPServer):
         self._client.select_node()
         return self._client.send_request(Request("GET", "/dashboard", {"download": name}))
 
-    def run_action(self, body: bytes) -> None:
+    def run_action(self, body: bytes) -> str:
+        """Return the IDs of the alarms that have changed."""
         try:
             action = msgspec.json.decode(body, type=Action)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -86,10 +87,11 @@ class DashboardRelay(ThreadingHTTPServer):
         command = msgspec.structs.replace(action.command, group_radius_m=self._group_radius_m)
         self._client.reload_credential()
         try:
-            self._client.run_command(command, command_id=action.command_id)
+            result = self._client.run_command(command, command_id=action.command_id)
         except StalledError as error:
             advice = "The action may still apply. Press the same button again; it applies only once."
             raise StalledError(f"{error.__cause__}\n{advice}") from error
+        return ", ".join(result.alarm_ids or ())
 
     def _fetch_data(self, filters: Mapping[str, str], sensor_id: str | None = None) -> PageData:
         def fetch_view(path: str, view_type: type[ViewT], **query: str | int) -> ViewT:
@@ -161,8 +163,8 @@ class _RelayHandler(BaseHTTPRequestHandler):
             )
         else:
             try:
-                self.server.run_action(self.rfile.read(int(size_text)))
-                self._send_body(b"", _TEXT_HEADERS)
+                alarm_ids = self.server.run_action(self.rfile.read(int(size_text)))
+                self._send_body(alarm_ids.encode(), _TEXT_HEADERS)
             except InputError as error:
                 self._send_error_text(HTTPStatus.BAD_REQUEST, error)
             except StalledError as error:

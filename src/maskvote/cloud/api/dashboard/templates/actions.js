@@ -3,23 +3,49 @@
 
 const FIELDS_BY_ACTION = { assign_alarms: ["assignee"], close_alarms: ["outcome", "repaired"] };
 const REQUIRED_FIELDS = { assignee: "Name the crew.", outcome: "Choose the outcome." };
+const UNUSED_FIELDS = {
+  assign_alarms: "Only Assign stores the crew. Press it, or clear the crew.",
+  close_alarms: "Only Close stores the outcome and the repair. Press it, or clear them.",
+};
 
 const actionForm = document.getElementById("action-form");
-let selectedIds = new Set();
+// By the ID of each selected alarm or group: the revision of each of its alarms when it was selected.
+// A refresh keeps them, since the dispatcher may not have noticed its changes.
+const selectedRevisions = new Map();
 let isSending = false;
-// An action whose answer was lost keeps its ID when it is repeated, so that it applies once.
-let unanswered = null;
 
 function listCheckboxes() {
   return [...document.querySelectorAll("#alarm-table input")];
 }
 
+function readRevisions(checkbox) {
+  const row = checkbox.closest("tr");
+  const rows = row.matches(".group") ? [...row.parentElement.querySelectorAll(".alarm")] : [row];
+  return rows.map(({ dataset }) => [dataset.alarm, Number(dataset.revision)]);
+}
+
 function showSelection() {
   const checkboxes = listCheckboxes();
-  selectedIds = new Set(checkboxes.map(({ value }) => value).filter((id) => selectedIds.has(id)));
-  for (const checkbox of checkboxes) checkbox.checked = selectedIds.has(checkbox.value);
-  document.getElementById("selection").textContent = selectedIds.size ? `${selectedIds.size} selected` : "Select alarms or groups";
-  for (const button of actionForm.querySelectorAll("button")) button.disabled = isSending || !selectedIds.size;
+  const listedIds = new Set(checkboxes.map(({ value }) => value));
+  for (const id of selectedRevisions.keys()) if (!listedIds.has(id)) selectedRevisions.delete(id);
+  for (const checkbox of checkboxes) checkbox.checked = selectedRevisions.has(checkbox.value);
+  document.getElementById("selection").textContent = selectedRevisions.size ? `${selectedRevisions.size} selected` : "Select alarms or groups";
+  for (const button of actionForm.querySelectorAll("button")) button.disabled = isSending || !selectedRevisions.size;
+}
+
+// Returns the selected IDs whose alarms have changed since their selection.
+function renewSelection() {
+  const changed = listCheckboxes().filter(
+    (checkbox) => selectedRevisions.has(checkbox.value) && String(readRevisions(checkbox).sort()) !== String(selectedRevisions.get(checkbox.value).sort()),
+  );
+  for (const checkbox of changed) selectedRevisions.set(checkbox.value, readRevisions(checkbox));
+  return changed.map(({ value }) => value);
+}
+
+// Selected text would keep the list as it was before the action.
+async function refreshList() {
+  getSelection().removeAllRanges();
+  await refreshPage();
 }
 
 function showResult(text, state) {
@@ -27,7 +53,12 @@ function showResult(text, state) {
 }
 
 function buildCommand(action) {
-  const command = { action, alarm_ids: [...selectedIds].sort() };
+  // If an alarm is selected twice, its earlier revision counts.
+  const expected_revisions = Object.fromEntries([...selectedRevisions.values()].reverse().flat());
+  const command = { action, alarm_ids: [...selectedRevisions.keys()].sort(), expected_revisions };
+  for (const [other, names] of Object.entries(FIELDS_BY_ACTION)) {
+    if (other !== action && names.some((name) => actionForm.elements[name].value.trim())) throw new Error(UNUSED_FIELDS[other]);
+  }
   for (const name of ["work_order", "comment", ...(FIELDS_BY_ACTION[action] ?? [])]) {
     const { value, validity } = actionForm.elements[name];
     if (validity.badInput) throw new Error("Complete the repair's date and time, or clear them.");
@@ -40,19 +71,23 @@ function buildCommand(action) {
 async function sendAction(button) {
   try {
     const command = buildCommand(button.value);
-    const key = JSON.stringify(command);
-    if (unanswered?.key !== key) unanswered = { key, id: crypto.randomUUID() };
     isSending = true;
     showSelection();
     showResult("Sending…", "muted");
-    const body = JSON.stringify({ command_id: unanswered.id, command });
+    // The revisions let an action apply only once, also if its reply is lost and it is sent with a new ID.
+    const body = JSON.stringify({ command_id: crypto.randomUUID(), command });
     const response = await fetch(location.pathname, { method: "POST", headers: { "Content-Type": "application/json" }, body });
-    if (!response.ok) throw new Error(await response.text());
-    unanswered = null;
-    selectedIds.clear();
+    const text = await response.text();
+    if (response.status === 400) {
+      await refreshList();
+      const changedIds = renewSelection();
+      throw new Error(changedIds.length ? `${text}. Check ${changedIds.join(", ")} in the list before you press again.` : text);
+    }
+    if (!response.ok) throw new Error(text);
+    selectedRevisions.clear();
     actionForm.reset();
-    await refreshPage();
-    showResult(`${button.textContent}: done for ${command.alarm_ids.join(", ")}.`, "healthy");
+    await refreshList();
+    showResult(`${button.textContent}: done for ${text}.`, "healthy");
   } catch (error) {
     showResult(error.message, "critical");
   } finally {
@@ -63,7 +98,8 @@ async function sendAction(button) {
 
 document.addEventListener("change", ({ target }) => {
   if (!target.matches("#alarm-table input")) return;
-  selectedIds[target.checked ? "add" : "delete"](target.value);
+  if (target.checked) selectedRevisions.set(target.value, readRevisions(target));
+  else selectedRevisions.delete(target.value);
   showSelection();
 });
 document.addEventListener("alarm-picked", ({ detail }) => {
