@@ -20,6 +20,18 @@ Gateways cut their own sleeps to the signed limit, so an honest one never exceed
 check back every two periods during a pause, as they did in 0.1.0. With a cohort, a sensor cannot verify that it is uninvited, so a liar that
 stays within the limit still delays it by a day plus one sleep. A version that 0.1.0 signed has no limit, and allows a day.
 
+## A limit that falls
+
+An uninvited sensor keeps its version, and so [kept a limit that `configure` had lowered](bugs/outage-sleep-exceeds-longest-sleep.md).
+
+| Option | Result |
+|---|---|
+| Send the version to every sensor whose limit is higher | It also fixes sensors of 0.4.0, but any fleet change can lower the limit, and would start a unicast download by the whole fleet that no plan includes |
+| Bound the retries by the last sleeps that the sensor was given | No protocol change, but a short sleep before a vote would make a long outage cost as many wakes as training |
+| **An unsigned section with the current limit** | 5 or 6 bytes per poll, until the sensor's next version. It can only lower the limit, and not below 10 minutes or two longest periods, whichever is less |
+
+A gateway stores no history of the limits. It sends the section unless it has itself seen every version since the sensor's, all with one limit, so a restart costs bytes and never a missed change.
+
 ## A release within one longest sleep, despite a lying gateway
 
 This is open, and not impossible. A sensor cannot tell "no release" from a withheld one, so it needs fresh word from another node within each longest sleep.

@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 from maskvote.sensor.clip_import import import_clips
+from maskvote.sensor.stamp_files import is_capture_stamp, read_stamp
 
 FILE_OPERATIONS = ("copy", "copy_with_stamp", "hard_link", "symbolic_link", "move", "import", "import_copy")
 
@@ -12,7 +13,7 @@ FILE_OPERATIONS = ("copy", "copy_with_stamp", "hard_link", "symbolic_link", "mov
 def apply_file_operation(operation, clip, name):
     """A new file is called `name`, beside `clip`."""
     target, stamp = clip.with_name(name), Path(f"{clip}.stamp")
-    if operation == "copy_with_stamp" and stamp.exists():  # It gets a new file time.
+    if operation == "copy_with_stamp" and is_capture_stamp(read_stamp(clip)):  # It gets a new file time.
         shutil.copy(stamp, f"{target}.stamp")
         shutil.copy(clip, target)
     elif operation.startswith("copy"):

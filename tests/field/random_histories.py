@@ -158,8 +158,11 @@ def check_history(sensor, seed, mode, is_leak_continued, changes_files=False):
         return {"missed_leaks": states[-1:] != ["LEAK"]}
     result = {"histories": 1, "wrong_lists": states != ["LEAK", "CLEAR"] * history.has_leak, "states": states}
     if changes_files:
-        names = sensor.process._history.clips.names
-        result["wrong_clip_counts"] = sum(not name.startswith("old") for name in names) != len(history.clips)
+        count = sum(not name.startswith("old") for name in sensor.process._history.clips.names)
+        can_lose_clips = mode == "generated" and history.storage == "ring"  # It overwrites them in an outage.
+        result["wrong_clip_counts"] = count > len(history.clips) or (
+            count < len(history.clips) and not can_lose_clips
+        )
     return (
         result
         | count_labels(sensor, history.wakes[-1] + 1, 7)

@@ -181,7 +181,9 @@ class History:
         """The scripted cloud sends no tokens, labels or review rounds."""
         rng, journal, sections = self.rng, self.pair.agent.journal, dict(reply.sections)
         if rng.random() < 0.2:
-            sections[Section.TOKEN] = rng.randbytes(4)
+            sections[Section.TOKEN] = token = rng.randbytes(4)
+            if token[0] < 64:  # a lower, higher or malformed limit on the sleep
+                sections[Section.SLEEP_LIMIT] = token[1 : 2 + token[0] % 3]
         if journal.next_number and rng.random() < 0.1 and self.network.max_datagram_bytes > 64:
             self.label_cursor += 1
             boundaries = Boundary(0, 0, LabelValue.LEAK), Boundary(journal.next_number, 0)

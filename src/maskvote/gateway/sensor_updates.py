@@ -8,6 +8,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_announcer import BroadcastAnnouncer
+from maskvote.gateway.sleep_limits import SleepLimits
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.gateway.wakes import MIN_OVERDUE_SLEEP, WakePlan, WakePlanner
 from maskvote.protocol import sensor_messages as messages
@@ -57,6 +58,7 @@ class UpdateCache:
     def __init__(self, intake: VoteIntake) -> None:
         self._intake, self._planner = intake, WakePlanner(intake)
         self._announcer = BroadcastAnnouncer(intake, self._planner)
+        self._sleep_limits = SleepLimits()
         self._clock_id = intake.host.get_random_bytes(messages.CLOCK_ID_SIZE_BYTES)
         self._certified: CertifiedVersion | None = None
         self._versions: dict[int, bytes] = {}
@@ -100,6 +102,8 @@ class UpdateCache:
                     Participation.NOT_INVITED,
                     plan._replace(sleep_s=delay_s, retry_periods=1),
                 )
+        if request.supports_sections:
+            sections |= self._sleep_limits.build_sections(version, request.held_version, sections)
         if request.needs_clock:
             sections = self._add_clock_sections(sections)
         if request.needs_usage:

@@ -83,6 +83,7 @@ class Section(IntEnum):
     LABEL_PAGE = 13
     OMITTED = 14
     BROADCAST = 15
+    SLEEP_LIMIT = 19
 
 
 class RequestSection(IntEnum):
@@ -346,6 +347,13 @@ def decode_usage(data: bytes) -> int:
     size_bytes = reader.read_varint()
     reader.check_end()
     return size_bytes
+
+
+def decode_sleep_limit(data: bytes) -> int:
+    reader = PayloadReader(data)
+    limit_s = reader.read_varint()
+    reader.check_end()
+    return limit_s
 
 
 def decode_reply_limit(data: bytes) -> int:

@@ -1,9 +1,17 @@
 """When a sensor wakes next."""
 
+import math
+
 import msgspec
 
 from maskvote.protocol.cohorts import INVITED_SLEEP_PERIODS
-from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchReply, Participation, Section
+from maskvote.protocol.sensor_messages import (
+    MAX_SLEEP_S,
+    FetchReply,
+    Participation,
+    Section,
+    decode_sleep_limit,
+)
 from maskvote.sensor.held_models import HeldModels
 from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.state import WAKE_TABLE, SensorStore
@@ -17,12 +25,15 @@ POLL_RETRY_JITTERS = 1.0, 0.5  # before and in an outage, since a whole district
 MIN_SLEEP_PERIODS = 1 / 128
 # After a wake without budget, a forged retry interval causes no busy loop, and no idle budget.
 MIN_BUDGET_DELAY_S, MAX_BUDGET_DELAY_S = 60, 3660
+# A gateway's limit on the sleep is not signed, so it counts as at least this, or two longest periods if less.
+MIN_ANNOUNCED_LIMIT_S = 600
 
 
 class _WakeRow(msgspec.Struct, array_like=True, gc=False):
     """What the last reply said, and the outage since then in units of its retry interval.
 
     `deadline_s` is on the PersistentClock. `retried_version` is the last one whose round had an extra wake.
+    `announced_limit_s` is the longest sleep of the gateway's newer version, or 0.
     """
 
     round_period_s: float
@@ -32,6 +43,7 @@ class _WakeRow(msgspec.Struct, array_like=True, gc=False):
     longest_period_s: float = 0.0
     deadline_s: float | None = None
     retried_version: int | None = None
+    announced_limit_s: float = 0.0
 
 
 class WakeTiming:
@@ -61,8 +73,9 @@ class WakeTiming:
         return self._row.longest_period_s
 
     @property
-    def max_sleep_s(self) -> int:
-        return self._models.version.max_sleep_s or MAX_SLEEP_S
+    def max_sleep_s(self) -> float:
+        """The bound on the sleeps that the sensor chooses itself. A gateway can only lower it."""
+        return min(self._get_signed_limit_s(), self._row.announced_limit_s or math.inf)
 
     @property
     def deadline_s(self) -> float:
@@ -89,7 +102,7 @@ class WakeTiming:
 
     def handle_reply(self, reply: FetchReply) -> bool:
         """Return whether the reply's sleep is forged."""
-        row, max_sleep_s = self._row, self.max_sleep_s
+        row, max_sleep_s = self._row, self._get_signed_limit_s()
         # An honest gateway sends its version, and so the limit that it follows, on request or invitation.
         is_invited, is_limited = (
             reply.participation is not Participation.NOT_INVITED,
@@ -102,6 +115,8 @@ class WakeTiming:
         row.longest_period_s = max(row.longest_period_s, period_s)
         row.retry_periods = min(reply.retry_periods, int(max_sleep_s / period_s))
         row.outage_length, row.was_sleep_limited = 0.0, is_limited
+        if Section.VERSION in reply.sections or Section.RELEASE not in reply.sections:
+            row.announced_limit_s = self._read_announced_limit_s(reply)
         row.deadline_s = self._clock.get_time_s() + reply.remaining_s
         self.save_rows()
         sleep_s = max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s)
@@ -144,6 +159,19 @@ class WakeTiming:
 
     def save_rows(self) -> None:
         self._store.save_row(WAKE_TABLE, self._row)
+
+    def _get_signed_limit_s(self) -> int:
+        return self._models.version.max_sleep_s or MAX_SLEEP_S
+
+    def _read_announced_limit_s(self, reply: FetchReply) -> float:
+        """Return 0 unless `reply` has a valid one."""
+        if Section.SLEEP_LIMIT not in reply.sections:
+            return 0.0
+        try:
+            limit_s = decode_sleep_limit(reply.sections[Section.SLEEP_LIMIT])
+        except ValueError:
+            return 0.0
+        return max(limit_s, min(MIN_ANNOUNCED_LIMIT_S, INVITED_SLEEP_PERIODS * self._row.longest_period_s))
 
     def _get_retry_interval_s(self) -> float:
         return min(self._row.retry_periods * self._row.round_period_s, MAX_SLEEP_S)

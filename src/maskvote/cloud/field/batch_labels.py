@@ -8,6 +8,7 @@ from itertools import groupby
 import numpy as np
 
 from maskvote.cloud.field.sensor_nights import DatedBatch, DatedJournal
+from maskvote.cloud.reports.records import MAX_ARCHIVED_COUNT
 from maskvote.field.dating import ClipTimes
 from maskvote.field.labels import resolve_labels
 from maskvote.protocol.field_messages import MAX_TIME_S, LabelValue, Rows
@@ -57,7 +58,10 @@ def build_label_pages(journal: DatedJournal, rows: Rows) -> list[LabelPage]:
     clip_times = {stored.number: date.clip_times for stored, date in journal.batches} | journal.archive
     boundaries, checked_number = list_boundaries(rows, clip_times), journal.batches[-1][0].number
     pages, digest = [], hashlib.sha256(journal.journal_id)
-    # An unlabelled last run is not hashed, and the first run's start moves if the archive is full.
+    # The first run's start moves back when earlier batches arrive late, and forward if the archive is full.
+    if boundaries[0].value and boundaries[0].number and len(journal.archive) < MAX_ARCHIVED_COUNT:
+        digest.update(encode_varints(boundaries[0].number))
+    # An unlabelled last run is not hashed.
     starts = boundaries[: -1 if boundaries[-1].number > max(clip_times) else None]
     stops = [*starts[1:], Boundary(max(clip_times) + 1, 0)]
     for index in range(0, len(starts), MAX_PAGE_RUN_COUNT):

@@ -12,6 +12,8 @@
 /* After a wake without budget, a forged retry interval causes no busy loop, and no idle budget. */
 #define MIN_BUDGET_DELAY_S 60.0f
 #define MAX_BUDGET_DELAY_S 3660.0f
+/* A gateway's limit on the sleep is not signed, so it counts as at least this, or two longest periods if less. */
+#define MIN_ANNOUNCED_LIMIT_S 600.0f
 #define FIRST_TIME_MS 60000
 
 int64_t maskvote_get_time_ms(const maskvote_wake_timing *timing)
@@ -59,9 +61,24 @@ void maskvote_save_clock(maskvote_wake_timing *timing, uint32_t sleep_ms)
     maskvote_save_timing(timing);
 }
 
-float maskvote_get_max_sleep_s(const maskvote_wake_timing *timing)
+static float get_signed_limit_s(const maskvote_wake_timing *timing)
 {
     return timing->models->version.max_sleep_s ? (float)timing->models->version.max_sleep_s : MAX_SLEEP_S;
+}
+
+float maskvote_get_max_sleep_s(const maskvote_wake_timing *timing)
+{
+    const float signed_s = get_signed_limit_s(timing), announced_s = timing->record.announced_limit_s;
+    return announced_s > 0 && announced_s < signed_s ? announced_s : signed_s;
+}
+
+/* Return 0 unless `section` is valid. */
+static float read_announced_limit_s(const maskvote_wake_timing *timing, maskvote_span section)
+{
+    maskvote_reader reader = MASKVOTE_READER(section);
+    const float limit_s = (float)maskvote_read_varint(&reader);
+    const float min_s = MASKVOTE_MIN(MIN_ANNOUNCED_LIMIT_S, INVITED_SLEEP_PERIODS * timing->record.longest_period_s);
+    return maskvote_is_read_complete(&reader) ? get_maximum(limit_s, min_s) : 0.0f;
 }
 
 bool maskvote_is_in_outage(const maskvote_wake_timing *timing)
@@ -95,7 +112,7 @@ void maskvote_schedule_report(maskvote_wake_timing *timing)
 
 bool maskvote_schedule_after_reply(maskvote_wake_timing *timing, const maskvote_fetch_reply *reply)
 {
-    const float max_sleep_s = maskvote_get_max_sleep_s(timing);
+    const float max_sleep_s = get_signed_limit_s(timing);
     const float period_s = MASKVOTE_MIN(reply->round_period_s, max_sleep_s / INVITED_SLEEP_PERIODS);
     const int64_t now_ms = maskvote_get_time_ms(timing);
     /* An honest gateway sends its version, and so the limit that it follows, on request or invitation. */
@@ -105,6 +122,8 @@ bool maskvote_schedule_after_reply(maskvote_wake_timing *timing, const maskvote_
     timing->record.longest_period_s = get_maximum(timing->record.longest_period_s, period_s);
     timing->record.retry_periods = (uint32_t)MASKVOTE_MIN((float)reply->retry_periods, max_sleep_s / period_s);
     timing->record.outage_length = 0.0f;
+    if (reply->sections[MASKVOTE_SECTION_VERSION].data || !reply->sections[MASKVOTE_SECTION_RELEASE].data)
+        timing->record.announced_limit_s = read_announced_limit_s(timing, reply->sections[MASKVOTE_SECTION_SLEEP_LIMIT]);
     timing->record.was_sleep_limited = reply->sleep_s > max_sleep_s;
     timing->record.deadline_ms = now_ms + maskvote_convert_to_ms(reply->remaining_s);
     timing->next_wake_ms =

@@ -19,6 +19,7 @@ typedef struct {
         float outage_length; /* in retry intervals */
         uint32_t retry_periods, retried_round;
         bool was_sleep_limited;
+        float announced_limit_s; /* the longest sleep of the gateway's newer version, or 0, as in a record of 0.4.0 */
     } record;
 } maskvote_wake_timing;
 
@@ -33,6 +34,7 @@ int64_t maskvote_get_time_ms(const maskvote_wake_timing *timing);
 /* The result is limited to 24 days. */
 int32_t maskvote_convert_to_ms(float duration_s);
 
+/* Return the bound on the sleeps that the sensor chooses itself. A gateway can only lower it. */
 float maskvote_get_max_sleep_s(const maskvote_wake_timing *timing);
 /* Whether at least two consecutive wakes have reached no gateway. */
 bool maskvote_is_in_outage(const maskvote_wake_timing *timing);

@@ -1,0 +1,29 @@
+"""The C sensor opens the flash of an earlier release whole, and continues on it."""
+
+import lzma
+from pathlib import Path
+
+import msgspec
+
+from tests.firmware.board import Status
+from tests.firmware.test_request_limits import collect_batch_numbers
+from tests.upgrade.create_flash import NIGHT_COUNT, describe_state, record_night, start_sensor
+
+
+def test_the_flash_of_0_4_0_keeps_its_models_clips_vote_and_batches():
+    data = lzma.decompress(Path(__file__).with_name("flash-0.4.0.xz").read_bytes())
+    flash_data, expected = msgspec.msgpack.decode(data)
+    sensor = start_sensor(flash_data)
+    assert describe_state(sensor) == expected and all(expected[1:]) and all(expected[-1])
+
+    network, clip_count = sensor.network, len(sensor.list_clips())
+    batch_numbers = collect_batch_numbers(network.gateways[0])
+    record_night(sensor, NIGHT_COUNT)
+    network.run_rounds(2)
+    network.publish_release()
+    for _ in range(2):
+        assert sensor.call("maskvote_run_wake") == Status.OK
+    assert sensor.get_numbers().release == network.release.number and len(sensor.list_clips()) == clip_count
+    assert len(batch_numbers) > NIGHT_COUNT and "journal_replaced" not in [
+        event[0] for event in sensor.events
+    ]
