@@ -16,6 +16,7 @@ from maskvote.cloud.field.alarm_checkpoints import (
 )
 from maskvote.cloud.field.alarm_events import AlarmEvent
 from maskvote.field.night_calendar import DAY_S
+from maskvote.protocol.log_messages import Accept, Entries
 from maskvote.runtime.store import find_damaged_rows
 from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
 
@@ -86,6 +87,28 @@ def test_a_reinstatement_resumes_the_alarm_whatever_its_last_nights_were(cluster
         cluster.wait_until_settled()
     assert_histories(cluster, [*history, "1 clear revocation", "1 leak"])
     assert cluster.get_alarm() == expected
+
+
+@pytest.mark.parametrize("is_reinstated", [False, True])
+def test_a_node_that_lacks_a_revocation_or_a_reinstatement_does_not_undo_it(
+    cluster, monkeypatch, is_reinstated
+):
+    if is_reinstated:
+        cluster.set_revoked(0, True)
+    cluster.wait_until_settled()
+    follower = next(cloud.node for cloud in cluster.clouds if cloud is not cluster.find_leader())
+    handle_message = follower.handle_message
+
+    def drop_entries(peer, message):
+        if not isinstance(message, Accept | Entries):
+            handle_message(peer, message)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(follower, "handle_message", drop_entries)
+        cluster.set_revoked(0, not is_reinstated)
+        cluster.scheduler.run_for(10)
+        assert follower.log.commit_index < cluster.leader.log.commit_index
+    assert_histories(cluster, ["1 leak", "1 clear revocation", *["1 leak"] * is_reinstated])
 
 
 def test_an_alarm_that_release_0_4_has_left_ended_after_a_reinstatement_stays_ended(cluster, monkeypatch):

@@ -11,6 +11,7 @@ from maskvote.cloud.field.summaries import SUMMARY_TABLE
 from maskvote.cloud.state import commands
 from maskvote.field.nights import AlarmRule, AlarmState, Night
 from maskvote.runtime.store import find_damaged_rows
+from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
 from tests.field.alarm_harness import AlarmCluster, ScriptedSensor, create_batch, get_time_s
 from tests.reports.report_harness import restart_machines
 
@@ -225,3 +226,20 @@ def test_an_alarm_that_survives_a_restore_keeps_its_id_in_later_events():
         events = list_alarm_events(snapshot, sort_alarm_events(snapshot))
         rows = [(event.alarm_id, event.state) for event in events if event.alarm_id.startswith(expected)]
         assert rows == [(expected, "leak"), (expected, "clear")]
+
+
+@pytest.mark.parametrize("change", ["threshold", "release"])
+def test_clips_without_an_effect_let_no_later_rule_or_release_undo_their_nights_event(change):
+    with patch_cloud_nodes():
+        cluster = ModelCluster((0, 1000))
+        cluster.report_nights(0, "FFF", clip_count=2)
+        cluster.report_batches(0, [create_batch("F", get_time_s(0, 3))])
+        if change == "threshold":
+            cluster.set_threshold(8)
+        else:
+            cluster.deploy_release()
+            script = cluster.scripts[0]
+            script.release = cluster.take_snapshot().release_number
+            script.batches[-2:] = [create_batch("Q", get_time_s(0), 2), create_batch("Q", get_time_s(0, 3))]
+            cluster.run_fetch(0, 0)
+        assert_histories(cluster, ["1 leak"])

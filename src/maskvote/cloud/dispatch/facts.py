@@ -17,7 +17,8 @@ class AlarmFacts(NamedTuple):
     """`events` are the alarm's. `nights` are its sensor's, and its next alarm starts at `next_start_s`.
 
     The first `settled_count` nights cannot change between loud, quiet and uncertain with their usual clips.
-    A certain night is quiet up to `quiet_bin`, and loud above it.
+    A certain night is quiet up to `quiet_bin`, and loud above it. It is never quiet by the scores of one of
+    `undeployed_releases`, which may miss leaks.
     """
 
     events: list[AlarmEvent]
@@ -25,6 +26,7 @@ class AlarmFacts(NamedTuple):
     settled_count: int
     next_start_s: int
     quiet_bin: int
+    undeployed_releases: list[int]
 
     @property
     def start_s(self) -> int:
@@ -60,7 +62,8 @@ class AlarmFacts(NamedTuple):
         return [n for n in self.nights if start_s <= get_last_clip_s(n) and n.time_s < stop_s]
 
     def is_quiet(self, night: Night) -> bool:
-        return not night.is_uncertain and night.score_bin <= self.quiet_bin
+        is_trusted = not night.is_uncertain and night.release not in self.undeployed_releases
+        return is_trusted and night.score_bin <= self.quiet_bin
 
     def is_loud(self, night: Night) -> bool:
         """An uncertain night says nothing about a leak, so it counts only for an uncertain alarm."""
@@ -70,7 +73,11 @@ class AlarmFacts(NamedTuple):
 
 
 def collect_facts(
-    key: int, sensor_events: list[AlarmEvent], history: SensorNights, rule: AlarmRule
+    key: int,
+    sensor_events: list[AlarmEvent],
+    history: SensorNights,
+    rule: AlarmRule,
+    undeployed_releases: list[int],
 ) -> AlarmFacts:
     """Every night that could be part of a run that starts an alarm under `rule` is loud."""
     later_events = select_alarm_events(sensor_events, key + 1)
@@ -80,10 +87,10 @@ def collect_facts(
         len(history.nights),
         _get_start_s(later_events) if later_events else MAX_TIME_S,
         min(rule.threshold_bin, THRESHOLD_BIN),
+        undeployed_releases,
     )
-    outcomes = {
-        (facts.is_quiet(night), night.is_uncertain) for night in history.nights[-1:] + history.extremes
-    }
+    candidates = history.nights[-1:] + history.extremes
+    outcomes = {(facts.is_quiet(night), facts.is_loud(night)) for night in candidates}
     return facts._replace(settled_count=len(history.nights) - (len(outcomes) > 1))
 
 

@@ -1,0 +1,68 @@
+"""What the log's records say about the releases that have scored the sensors' nights."""
+
+import math
+from typing import NamedTuple
+
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.model.mask import compute_mask_hash
+from maskvote.protocol.entries import EntryRecord, decode_record
+
+RECENT_RELEASE_COUNT = 16  # whose records are read after each change of the releases
+MAX_ENTRY_INDEX = 2**32 - 1
+
+
+class TrainingEnd(NamedTuple):
+    """Votes may have trained the release on the clips before `time_s` that had a label at `entry_index`."""
+
+    entry_index: int = 0
+    time_s: float = 0.0
+
+
+def list_undeployed_releases(state: ClusterState) -> list[int]:
+    """Return the numbers of the staged release, and of the recent ones whose stage has stopped."""
+
+    def list_numbers() -> list[int]:
+        records, staged = _read_recent_records(state), state.releases.staged_release
+        numbers = [
+            number for number, record in records.items() if record.staged_release and not record.release
+        ]
+        deployed_number = state.release and state.release.number
+        return sorted({*numbers, *([staged.number] if staged else [])} - {deployed_number})
+
+    return state.compute_cached("undeployed_releases", ["releases"], list_numbers)
+
+
+def find_training_end(state: ClusterState) -> TrainingEnd:
+    """It is zero for a deployed release that no vote has trained."""
+
+    def find_end() -> TrainingEnd:
+        if (deployed := state.releases.deployed) is None:
+            return TrainingEnd()
+        release, records = deployed.release, _read_recent_records(state)
+        time_s = records[release.number].time_s if release.number in records else math.inf
+        # The restore before an adoption has discarded the entries of the labels that trained that mask.
+        adopted = (record.release for record in records.values() if _is_adoption(record))
+        mask_hashes = [compute_mask_hash(other.publication) for other in adopted if other]
+        if state.log.incarnation_counter and compute_mask_hash(release.publication) in mask_hashes:
+            return TrainingEnd(MAX_ENTRY_INDEX, time_s)
+        genesis = state.get_record(0)
+        initial_hash = genesis and genesis.version and compute_mask_hash(genesis.version.publication)
+        # Each schedule starts at step 0, so the step alone does not show that the mask is untrained.
+        if not release.publication.step and compute_mask_hash(deployed.source) == initial_hash:
+            return TrainingEnd()
+        return TrainingEnd(state.releases.entry_indexes.get(release.number, 0), time_s)
+
+    return state.compute_cached("training_end", ["releases"], find_end)
+
+
+def _is_adoption(record: EntryRecord) -> bool:
+    return record.gate is None and record.command is None and record.stage_verdict is None
+
+
+def _read_recent_records(state: ClusterState) -> dict[int, EntryRecord]:
+    """Return by release number the intact record that has deployed it, or else staged it."""
+    indexes = sorted(state.releases.entry_indexes.items())[-RECENT_RELEASE_COUNT:]
+    if (release := state.release) is not None:
+        indexes.append((release.number, state.releases.entry_indexes.get(release.number, 0)))
+    encoded = {number: state.log.get_intact_record(index) for number, index in indexes}
+    return {number: decode_record(data) for number, data in encoded.items() if data is not None}
