@@ -31,3 +31,13 @@ def test_restore_keeps_the_bytes_of_unchanged_trusted_clips():
     expected = cluster.state.log.get_part("trusted")
     cluster.run_command(build_restore_command(number, backup))
     assert cluster.state.log.get_part("trusted") == expected
+
+
+def test_rollback_accepts_a_release_that_the_restore_has_adopted():
+    cluster, backup, _ = create_cluster_with_early_backup()
+    cluster.restore_after_disk_loss(backup)
+    cluster.wait_for(lambda: cluster.state.release)
+    assert cluster.state.release == cluster.first
+    cluster.run_command(commands.RollBack(cluster.first.number))
+    assert cluster.state.release.number > cluster.first.number
+    assert cluster.state.release.publication == cluster.first.publication

@@ -137,6 +137,21 @@ def test_list_is_not_stored_while_a_quorum_lacks_it(monkeypatch):
     assert not cluster.leader.revocations.is_list_stored()
 
 
+@pytest.mark.parametrize("lost_count", [2, 3])
+def test_list_is_not_stored_because_the_gateways_that_lack_it_have_disconnected(monkeypatch, lost_count):
+    cluster = Cluster()
+    leader, lost = cluster.leader, cluster.gateways[:lost_count]
+    for gateway in lost:
+        monkeypatch.setattr(gateway.node._revocations, "store_list", lambda *_: None)
+    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
+    for gateway in lost:
+        gateway.kill()
+    cluster.scheduler.run_for(1)
+    assert not leader.revocations.is_list_stored()
+    cluster.boot_machines()
+    wait_for_receipts(cluster)
+
+
 def test_list_of_a_replaced_cloud_key_counts_only_if_most_gateways_hold_it():
     old_keys, new_keys = create_key_set((0, 0, 0)), create_key_set((1, 0, 0))
     data = encode_revocations(RevocationList(), ())

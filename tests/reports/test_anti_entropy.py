@@ -93,3 +93,11 @@ def test_a_deletion_during_a_pass_extends_it(nodes):
     assert not started.exchanges.is_pass_complete("peer")
     exchange_until_idle(started, peer)
     assert started.exchanges.is_pass_complete("peer") and started.table.get_row(KEYS[0])
+
+
+def test_a_row_whose_merge_fails_is_reported_and_stops_no_other(nodes):
+    started, peer = nodes
+    started.table.add_listener(lambda key: 1 / (key - KEYS[1]))
+    write_rows(peer, KEYS, 1)
+    exchange_until_idle(peer, started)
+    assert all(map(started.table.get_row, KEYS)) and started.host.row_errors.list_sensors() == [KEYS[1]]

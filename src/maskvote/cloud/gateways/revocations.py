@@ -1,6 +1,7 @@
 """Builds the revocation list of the committed state, and brings each gateway's copy up to it."""
 
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -79,6 +80,13 @@ def build_revocations(state: ClusterState) -> RevocationList:
     )
 
 
+class _Departure(NamedTuple):
+    """The published list and the gateway's own at the end of its last session."""
+
+    published_rank: Rank
+    held_rank: Rank
+
+
 class RevocationPublisher:
     """Brings each gateway's list up to the committed state. `sessions` has the connected gateways."""
 
@@ -95,6 +103,7 @@ class RevocationPublisher:
         self._public_key = credentials.signing_key.public_key().public_bytes_raw()
         self._held_ranks: dict[int, Rank] = {}  # by gateway
         self._latest: dict[int, RevocationsReceipt] = {}  # by gateway: its list, or one in transit to it
+        self._departures: dict[int, _Departure] = {}  # by gateway
         self._signed: SignedRevocations | None = None
         self._receipt = NO_RECEIPT  # of `_signed`
         self._contents: dict[bytes, bytes] = {}  # of the recent lists, by digest
@@ -109,7 +118,7 @@ class RevocationPublisher:
             self._sign_list()  # A follower thus has the base for a patch, should it lead next.
 
     def handle_disconnect(self, gateway: int) -> None:
-        self._held_ranks.pop(gateway, None)
+        self._departures[gateway] = _Departure(self._published_rank, self._held_ranks.pop(gateway, NO_RANK))
         self._latest.pop(gateway, None)
 
     def publish_list(self) -> None:
@@ -127,16 +136,19 @@ class RevocationPublisher:
             self._latest[gateway] = self._receipt
 
     def is_list_stored(self) -> bool:
-        """Whether a restore would find the list, or else every connected gateway has it.
+        """Whether a restore would find the list, or else every gateway that was connected since has it.
 
         The second holds after a command that costs the quorum, such as the replacement of a gateway's key.
         """
-        rank = self._get_rank()
-        enrolled = [
-            index for index in self._state.topology.list_enrolled_gateways() if index in self._sessions
-        ]
-        holder_count = sum(self._held_ranks.get(index, NO_RANK) >= rank for index in enrolled)
-        return holder_count >= min(self._state.quorum_size, len(enrolled)) or not self._is_key_enrolled()
+        rank, quorum_size = self._get_rank(), self._state.quorum_size
+        held = {
+            index: item.held_rank for index, item in self._departures.items() if item.published_rank == rank
+        }
+        held |= {index: self._held_ranks.get(index, NO_RANK) for index in self._sessions}
+        ranks = [held[index] for index in self._state.topology.list_enrolled_gateways() if index in held]
+        # No session at all is no evidence, unless the command may have replaced the only gateway.
+        required_count = min(quorum_size, max(len(ranks), int(quorum_size > 1)))
+        return sum(held_rank >= rank for held_rank in ranks) >= required_count or not self._is_key_enrolled()
 
     def _get_rank(self) -> Rank:
         index = self._state.read_part(OPERATIONS_PART, Operations).get_revocation_index()

@@ -160,7 +160,7 @@ class AntiEntropy:
         request, key_count = exchange.requested.pop(reply.bucket), table.get_key_count(self.sensor_count)
         for key, value in reply.rows.items():
             if key < key_count:
-                table.merge_row(key, value)
+                table.merge_foreign_row(key, value)
         self._host.counters["pulled_report_rows"] += len(reply.rows)
         latency_s = self._host.clock.get_time_s() - request.sent_s
         exchange.min_latency_s = min(exchange.min_latency_s, latency_s)

@@ -78,6 +78,11 @@ class ReplicatedTable:
         held = self.get_row(key)
         self.replace_row(key, held, self._merge(held, value) if held and held != value else value)
 
+    def merge_foreign_row(self, key: int, value: bytes) -> None:
+        """Merge a peer's or a backup's row. A failure is reported, and does not stop the copy."""
+        with self._host.row_errors.isolate_sensor(f"copy of {self.name}", key * self._sensors_per_key):
+            self.merge_row(key, value)
+
     def replace_row(self, key: int, held: bytes, value: bytes) -> None:
         """`value` is the result of a merge with the `held` row."""
         if value != held:

@@ -36,7 +36,8 @@ def _build_adoption(release: Release, has_lost_stage: bool, now_s: float, state:
     releases, indexes = state.releases, state.releases.entry_indexes | {release.number: state.log.next_index}
     if releases.unapproved is not None and releases.unapproved.release.number == release.number:
         releases = msgspec.structs.replace(releases, unapproved=None, note="")
-    deployed = Candidate(release, (state.find_retained_version(release.number) or state.version).publication)
+    # `retrain` starts from the source, and the restored version may have unreviewed labelled rounds.
+    deployed = Candidate(release, (state.find_retained_version(release.number) or release).publication)
     if has_lost_stage:
         parts = build_version_change(state, state.learning, now_s, has_release=True).parts
         renumbered = deployed.replace_number(state.version.number + 1)

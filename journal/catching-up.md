@@ -1,0 +1,47 @@
+# When a cloud node has caught up
+
+Reports and alarm events merge by union, outside the log, so the log cannot tell a node that it has them all. 0.4.0 asked whether every open exchange was finished. That is true without
+any exchange, and the answer was kept until the process ended. An independent test got a backup with 11,251 of 200,000 records by cutting two links for 2 s.
+
+## The rule
+
+A *pass* is the evidence. The node sends a numbered request, the peer announces its changed digests and then a marker, and the node pulls every bucket that differs. The marker has the
+peer's state, its commit index and its gateways' cursors at the request. Later changes do not count, because under load some bucket always differs.
+
+| State | Meaning | The node may |
+|---|---|---|
+| Incomplete (stored) | Its disk started empty, or the log was restored since | Serve the log. It leaves the gateways' queues unread for up to an hour |
+| Complete (stored) | It has been current, but has restarted, or was paused or without a live peer for 5 s | Derive and list alarms as not current, if it has been current since its boot and has heard no current peer for 5 s |
+| Current | One of the conditions below holds | Everything |
+
+A node becomes current after:
+
+1. a pass over a current peer;
+2. passes over both peers, since no other copy exists, unless all three are incomplete and the log awaits a backup's pages; or
+3. a pass over its only peer, if one of the two is complete, and the third has had no session for 15 s.
+
+A current follower takes over from a leader that is not. A backup also needs a new pass over every live peer, since a report counts as saved on any one node.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Require one connected peer, in memory | Two empty nodes complete each other, also after a restart in mid-copy. The state must be stored |
+| A stored flag alone | It covers an empty disk, and neither an old disk nor a pause |
+| Wait for all connected peers, as before | A second copying or paused peer delays the node for nothing, once a current one has been read |
+| Stop deriving whenever the node is not current | A lone node then lists no new leak, against P12. So would three nodes that stall together, for the length of a pass |
+| Stop deriving for a fixed time after a pause | At a million sensors a pass outlasts any time that P12 allows. Yielding only to a current peer needs no such time |
+| Let the election prefer current nodes | It changes the consensus code. The takeover that operators' commands already use costs one more election |
+| Clear the flag once the log has started from its genesis | A node that is wiped before the first entry sees the same log. Only the node that accepts `bootstrap` clears it |
+
+The first five were rejected by reasoning, and not built. The cases are tests in `tests/reports/test_catch_up.py`.
+
+## What remains
+
+Two nodes with old disks, whose third is away, take each other for current. They get the same messages as two nodes that were merely stopped, and must then go on.
+The gateways' queues of 16 days close that gap, as far as they reach.
+
+## Digests and the window
+
+Whole digest arrays had to be rationed, to one per 8 s at a million sensors, and still filled a link of 128 kbit/s. Changed buckets with one receipt per message need no rate.
+Two open requests of 32 rows each would need 16,000 round trips for a million records. The window now grows to 32 while replies queue for under 0.1 s, and a node asks its two peers for different buckets.
