@@ -113,9 +113,8 @@ class CatchUp:
         return CopyStatus(CopyState.CURRENT if self.is_current else state, self._log.incarnation_counter)
 
     def get_peer_states(self) -> dict[str, CopyState]:
-        """Return the state of each connected peer that has announced one."""
-        sessions = self._sessions.items()
-        return {peer: self._read_state(session.status) for peer, session in sessions if session.status}
+        """Return the state of each connected peer. It is INCOMPLETE until the peer announces another."""
+        return {peer: self._read_state(session.status) for peer, session in self._sessions.items()}
 
     def count_required_buckets(self) -> int:
         """Return the number of buckets that this node's passes still await."""
