@@ -5,7 +5,7 @@ any exchange, and the answer was kept until the process ended. An independent te
 
 ## The rule
 
-A *pass* is the evidence. The node sends a numbered request, the peer announces its changed digests and then a marker, and the node pulls every bucket that differs. The marker has the
+A *pass* is the evidence. The node sends a request, the peer announces its changed digests and then a marker, and the node pulls every bucket that differs. The marker has the
 peer's state, its commit index and its gateways' cursors at the request. Later changes do not count, because under load some bucket always differs.
 
 | State | Meaning | The node may |
@@ -32,9 +32,9 @@ A current follower takes over from a leader that is not. A backup also needs a n
 | Stop deriving whenever the node is not current | A lone node then lists no new leak, against P12. So would three nodes that stall together, for the length of a pass |
 | Stop deriving for a fixed time after a pause | At a million sensors a pass outlasts any time that P12 allows. Yielding only to a current peer needs no such time |
 | Let the election prefer current nodes | It changes the consensus code. The takeover that operators' commands already use costs one more election |
-| Clear the flag once the log has started from its genesis | A node that is wiped before the first entry sees the same log. Only the node that accepts `bootstrap` clears it |
+| Clear the flag once the log has started from its genesis | A node that is wiped before the first entry sees the same log. The node that accepts `bootstrap` clears it, and tells its peers until it is first current |
 
-The first five were rejected by reasoning, and not built. The cases are tests in `tests/reports/test_catch_up.py`.
+All were rejected by reasoning, and not built. The cases are tests in `tests/reports/test_catch_up.py`.
 
 ## What remains
 

@@ -7,6 +7,8 @@ from maskvote.cloud.reports import catch_up, service
 from maskvote.cloud.reports.records import Record
 from maskvote.protocol.report_backhaul import BucketRows
 from maskvote.runtime.store import find_damaged_rows
+from maskvote.simulation.deterministic.cluster import SimulatedCluster
+from maskvote.simulation.deterministic.deployment import create_deployment
 from tests.reports.report_harness import ReportCluster, create_report, restart_machines
 
 
@@ -177,3 +179,15 @@ def test_no_district_counts_as_reported_after_all_nodes_were_paused_until_its_ga
     assert not reports.list_reported_districts().any()
     cluster.scheduler.run_for(15)
     assert reports.list_reported_districts().tolist() == [False, True, True]
+
+
+def test_a_new_cluster_starts_without_the_node_that_accepted_the_bootstrap():
+    cluster = SimulatedCluster(create_deployment(3, (0, 1, 2), 2.0), seed=1)
+    for cloud in cluster.clouds:
+        cloud.boot()
+    cluster.scheduler.run_for(2)
+    cluster.clouds[0].kill()
+    for gateway in cluster.gateways:
+        gateway.boot()
+    for cloud in cluster.clouds[1:]:
+        wait_until_current(cluster, cloud, catch_up.RECONNECT_TIMEOUT_S + 5)

@@ -198,23 +198,27 @@ class CopyState(IntEnum):
 
 
 class CopyStatus(_Message, frozen=True, tag=141):
-    """`state` applies to the log whose `incarnation_counter` is `incarnation`."""
+    """`state` applies to the log whose `incarnation_counter` is `incarnation`.
+
+    With `is_new`, the sender has accepted the bootstrap and has not been current yet, so no rows are missing.
+    """
 
     state: CopyState
     incarnation: int
+    is_new: bool
 
 
 class PassRequest(_Message, frozen=True, tag=142):
     """Asks for all changed digests, and then a PassMarker."""
 
-    pass_number: int
+    request_id: bytes
     needs_cursors: bool
 
 
 class PassMarker(_Message, frozen=True, tag=143):
     """The sender's state at the request. The announced rows have all reports before `cursors`."""
 
-    pass_number: int
+    request_id: bytes
     status: CopyStatus
     commit_index: int
     cursors: dict[int, QueueCursor]  # by gateway

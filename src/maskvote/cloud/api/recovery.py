@@ -48,7 +48,7 @@ async def bootstrap_log(node: CloudNode, request: web.Request, _: Operator) -> B
     parse_integer(request, "take_over", 0, 0, 1)  # Clients add it to any POST. It has no effect here.
     body = await decode_body(request, BootstrapRequest, MAX_REQUEST_SIZE_BYTES)
     if is_new := node.log.bootstrap(body.incarnation):
-        node.reports.catch_up.mark_complete()
+        node.reports.catch_up.mark_new()
     return BootstrapResult(is_new)
 
 

@@ -58,6 +58,7 @@ class _Session:
     request: PassRequest | None = None  # the peer's, until the tables are loaded
     unsent_marker: PassMarker | None = None  # the answer to it, until the digests are announced
     pass_number: int = 0  # of this node's latest request
+    request_id: bytes = b""  # It is unique, since an answer may have been queued in an earlier session.
     marker: PassMarker | None = None  # the answer to it
     is_pass_complete: bool = False
 
@@ -86,6 +87,7 @@ class CatchUp:
         self._reconnect_deadlines_s: dict[str, float] = {}
         self._incarnation = self._log.incarnation_counter
         self._is_current = self._was_current = False  # the latter since this node's boot
+        self._is_new, self._request_count = False, 0
         self._tick_s = self._live_peer_s = self._current_leader_s = host.clock.get_time_s()
         self._current_peer_s = self._takeover_s = -math.inf
 
@@ -110,7 +112,8 @@ class CatchUp:
 
     def get_status(self) -> CopyStatus:
         state = CopyState.COMPLETE if self.is_complete else CopyState.INCOMPLETE
-        return CopyStatus(CopyState.CURRENT if self.is_current else state, self._log.incarnation_counter)
+        state = CopyState.CURRENT if self.is_current else state
+        return CopyStatus(state, self._log.incarnation_counter, self._is_new and not self._was_current)
 
     def get_peer_states(self) -> dict[str, CopyState]:
         """Return the state of each connected peer. It is INCOMPLETE until the peer announces another."""
@@ -126,6 +129,11 @@ class CatchUp:
             self._copy = _StoredCopy(self._log.incarnation_counter)
             self.write_row()
             self._host.clock.call_later(0, self.update_state)
+
+    def mark_new(self) -> None:
+        """Record that this node has accepted the bootstrap. Its peers may have to start without it."""
+        self._is_new = True
+        self.mark_complete()
 
     def write_row(self) -> None:
         self._host.store.put(COPY_TABLE, 0, msgspec.msgpack.encode(self._copy))
@@ -155,9 +163,11 @@ class CatchUp:
         match message:
             case CopyStatus():
                 session.status = message
+                if message.is_new and self._log.commit_index == 0:
+                    self.mark_complete()
             case PassRequest():
                 session.request = message
-            case PassMarker() if message.pass_number == session.pass_number:
+            case PassMarker() if message.request_id == session.request_id:
                 session.marker = message
                 self._exchanges.start_pass(peer)
 
@@ -209,7 +219,7 @@ class CatchUp:
         """The marker's status and cursors are no newer than the digests that precede it."""
         if (request := session.request) is not None:
             cursors = self._cursors.export_cursors() if request.needs_cursors and self.is_complete else {}
-            marker = PassMarker(request.pass_number, self.get_status(), self._log.commit_index, cursors)
+            marker = PassMarker(request.request_id, self.get_status(), self._log.commit_index, cursors)
             session.request, session.unsent_marker = None, marker
             self._exchanges.announce_changes(peer)
         if session.unsent_marker is not None and self._exchanges.is_announced(peer):
@@ -221,7 +231,7 @@ class CatchUp:
             # With an older log, this node would skip the rows of the sensors that it does not know.
             has_log = self._log.commit_index >= marker.commit_index
             session.is_pass_complete = has_log and self._exchanges.is_pass_complete(peer)
-            if session.is_pass_complete and marker.pass_number >= self._min_pass_number:
+            if session.is_pass_complete and session.pass_number >= self._min_pass_number:
                 self._evidence[peer] = marker
         has_better_copy = (
             not self._is_current
@@ -231,7 +241,9 @@ class CatchUp:
         )
         if self._log.is_caught_up and (session.pass_number < self._pass_number or has_better_copy):
             session.pass_number, session.marker, session.is_pass_complete = self._pass_number, None, False
-            self._host.send(peer, PassRequest(self._pass_number, needs_cursors=not self.is_complete))
+            self._request_count += 1
+            session.request_id = self._log.boot_id + self._request_count.to_bytes(8)
+            self._host.send(peer, PassRequest(session.request_id, needs_cursors=not self.is_complete))
             if not self._is_current:
                 self._host.record_event("reports_catching_up", peer=peer, is_complete=self.is_complete)
 

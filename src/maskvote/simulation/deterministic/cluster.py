@@ -178,7 +178,7 @@ class SimulatedCluster:
         if kind == "booted" and self.authority.last is None and all(cloud.node for cloud in self.clouds):
             nodes = [cloud.node for cloud in self.clouds if cloud.node]
             self.authority.bootstrap_logs([node.log for node in nodes])
-            nodes[0].reports.catch_up.mark_complete()  # as on the node that receives `maskvote bootstrap`
+            nodes[0].reports.catch_up.mark_new()  # as on the node that receives `maskvote bootstrap`
 
     def _create_cloud(self, name: str, host: Host) -> CloudNode:
         generation = self.clouds[CLOUD_NAMES.index(name)].generation
