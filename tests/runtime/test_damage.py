@@ -16,6 +16,7 @@ from maskvote.runtime.host import SCRUB_INTERVAL_S, Host
 from maskvote.runtime.migrations import FORMAT_TABLE, migrate_table
 from maskvote.runtime.scrubbing import start_scrubbing
 from maskvote.runtime.store import (
+    FIRST_ROW,
     SMALL_PAGE_SIZE_BYTES,
     STORE_FILE_NAME,
     SqliteStore,
@@ -93,6 +94,26 @@ def test_scrubbing_finds_old_and_new_damage_across_batches(store):
     execute_script(store.path, "UPDATE rows SET value = x'00' WHERE key = 1")
     clock.advance_time(3 * SCRUB_INTERVAL_S)
     assert found == [("large", 7), ("rows", 1)]
+
+
+@pytest.mark.parametrize("batch_count", [1, 2000, 5000])
+def test_damage_is_found_within_the_interval_however_long_a_pass_takes(store, batch_count):
+    starts_s, ends_s = [], []
+
+    def verify_rows(start, _):
+        index = 0 if start == FIRST_ROW else start[1]
+        starts_s.extend([clock.get_time_s()] * (index == 0))
+        ends_s.extend([clock.get_time_s()] * (index == batch_count - 1))
+        return [], ("rows", index + 1) if index + 1 < batch_count else None
+
+    store.verify_rows = verify_rows
+    clock = create_scrubbed_clock(store, None)
+    clock.advance_time(3 * SCRUB_INTERVAL_S)
+    assert (
+        0
+        < max(end_s - start_s for start_s, end_s in zip(starts_s, ends_s[1:], strict=False))
+        <= SCRUB_INTERVAL_S
+    )
 
 
 def test_no_flipped_bit_of_the_file_changes_or_hides_a_row_silently(store):

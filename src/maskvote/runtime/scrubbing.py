@@ -8,6 +8,7 @@ from maskvote.runtime.store import FIRST_ROW, LOST_COMMITS_ROW, RowId
 
 BATCH_SIZE_BYTES = 2**20
 BATCH_INTERVAL_S = 0.05
+PASS_DURATION_MARGIN = 1.25  # The next pass may be slower than the last by this factor.
 
 
 def record_damage(host: Host, table: str, key: int) -> None:
@@ -21,10 +22,10 @@ def start_scrubbing(
     """Call `handle_damage(table, key)` for each damaged row, in every pass until it is rewritten or deleted.
 
     The first pass starts at once. A pass reads the file from the medium and then verifies its rows, each at
-    20 MiB/s at most.
+    20 MiB/s at most. Invariant: damage is found within the interval, if a pass takes at most half of it.
     """
 
-    def verify_batch(start: RowId) -> None:
+    def verify_batch(start: RowId, pass_start_s: float) -> None:
         damaged_rows, next_row = host.store.verify_rows(start, BATCH_SIZE_BYTES)
         for table, key in damaged_rows:
             record_damage(host, table, key)
@@ -32,7 +33,15 @@ def start_scrubbing(
                 repair_format_row(host.store, key)
             elif (table, key) != LOST_COMMITS_ROW:  # The node catches up, as it does from an old disk.
                 handle_damage(table, key)
-        delay_s = (pass_interval_s or host.scrub_interval_s) if next_row is None else BATCH_INTERVAL_S
-        host.clock.call_later(delay_s, lambda: verify_batch(next_row or FIRST_ROW))
+        if next_row is not None:
+            host.clock.call_later(BATCH_INTERVAL_S, lambda: verify_batch(next_row, pass_start_s))
+            return
+        # Damage can follow its read at the start of one pass, and be verified at the end of the next.
+        duration_s = host.clock.get_time_s() - pass_start_s
+        delay_s = (pass_interval_s or host.scrub_interval_s) - 2 * PASS_DURATION_MARGIN * duration_s
+        host.clock.call_later(max(delay_s, BATCH_INTERVAL_S), start_pass)
 
-    host.clock.call_later(0, lambda: verify_batch(FIRST_ROW))
+    def start_pass() -> None:
+        verify_batch(FIRST_ROW, host.clock.get_time_s())
+
+    host.clock.call_later(0, start_pass)
