@@ -70,8 +70,9 @@ groups:
           increase(maskvote_release_failures_total[1h]) > 0
           or increase(maskvote_aggregation_failures_total[1h]) > 0
           or increase(maskvote_alarm_rule_failures_total[1h]) > 0
+          or increase(maskvote_row_errors_total[1h]) > 0
         labels: {severity: ticket}
-        annotations: {summary: "A round or release failed on {{ $labels.instance }}. Its log has the error."}
+        annotations: {summary: "A round, a release or a sensor's update failed on {{ $labels.instance }}. Its log has the error."}
       - alert: MaskvoteIncompatibleRelease
         expr: increase(maskvote_rejected_total{reason=~"incompatible_release|specification"}[15m]) > 0
         for: 1h

@@ -7,7 +7,7 @@ import pytest
 from maskvote.cloud.field import monitor
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
-from maskvote.field.night_calendar import DAY_S, HOUR_S, NIGHT_END_HOUR, load_calendar
+from maskvote.field.night_calendar import DAY_S, HOUR_S, NIGHT_END_HOUR, load_calendar, parse_time_zone
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import BatchSource
 from tests.field.alarm_harness import MIDNIGHT_S, AlarmCluster, create_batch, get_time_s
@@ -28,7 +28,7 @@ def test_a_night_follows_daylight_saving_time(day, hour_count):
 @pytest.mark.parametrize("name", ["", "Oslo", "Europe", "../x", "+01:00", "a\0"])
 def test_an_unknown_time_zone_is_refused(name):
     with pytest.raises(InputError, match="expected an IANA name"):
-        load_calendar(name)
+        parse_time_zone(name)
 
 
 @pytest.mark.parametrize("time_zone", ["UTC", "Europe/Moscow", "Pacific/Auckland", "America/Los_Angeles"])

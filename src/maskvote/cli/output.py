@@ -16,6 +16,7 @@ from maskvote.errors import InputError
 
 Row = Sequence[object]
 _BATCH_ROW_COUNT = 4096
+_HIGH_CONTROL = re.compile(r"[\x7f-\x9f]")
 
 
 def _select_utf8_output() -> None:
@@ -38,7 +39,10 @@ def print_json(value: object) -> None:
 
 def print_encoded_json(data: bytes) -> None:
     _select_utf8_output()
-    print(data.decode())
+    text = data.decode()
+    if not text.isascii() or "\x7f" in text:  # msgspec escapes only the control characters below 0x20.
+        text = _HIGH_CONTROL.sub(lambda match: f"\\u{ord(match[0]):04x}", text)
+    print(text)
 
 
 def format_cell(value: object) -> str:

@@ -15,6 +15,8 @@ if TYPE_CHECKING:
     from _csv import Reader
 
 MAX_HEADER_LINE = 50
+MAX_LINE_COUNT = 16_000_000  # with empty lines, and those within cells
+MAX_RECORD_LENGTH = 1 << 22  # characters; each cell takes at least 8 bytes of memory
 
 _SEPARATORS = ",;\t|"
 _HEADER_SEARCH_LENGTH = 1 << 18
@@ -82,11 +84,21 @@ def iterate_records(path: Path, text: str, header: Header) -> Iterator[tuple[int
     """Yield (number of its first line, cells, its text if it spans lines) for each record below `header`."""
     first_line = line_number = text.count("\n", 0, header.end_offset) + 1
     body = text[header.end_offset :] + "\n\n"  # A quote that the last line leaves open then spans lines too.
-    stream = io.StringIO(body)
-    reader, offset = _create_reader(stream, header.separator), 0
+    if (line_count := body.count("\n") - 2) > MAX_LINE_COUNT:
+        raise InputError(f"{path}: it has {line_count} lines, expected at most {MAX_LINE_COUNT}")
+    offset = end = 0
+
+    def iterate_lines() -> Iterator[str]:
+        nonlocal end
+        for line in io.StringIO(body):
+            if (end := end + len(line)) - offset > MAX_RECORD_LENGTH:
+                raise csv.Error(f"the row has over {MAX_RECORD_LENGTH} characters")
+            yield line
+
+    reader = _create_reader(iterate_lines(), header.separator)
     try:
         for cells in reader:
-            end, next_line = stream.tell(), first_line + reader.line_num
+            next_line = first_line + reader.line_num
             record = body[offset:end] if next_line > line_number + 1 else ""
             if record:  # Within one line, text after a closing quote loses no row.
                 next(_create_reader(io.StringIO(record), header.separator, is_strict=True))

@@ -23,6 +23,7 @@ MAX_IDENTIFIER_LENGTH = 200
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 _FORMULA_CELL = re.compile(f"\0'* *[{re.escape(''.join(_FORMULA_PREFIXES))}]")
 _WRITE_BATCH_ROW_COUNT = 1024
+_TERMINAL_CONTROL = re.compile(r"[\x01-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f]")  # all but tabs and line breaks
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
 # Spreadsheets and dataframes write long integers as 1.23E+11 or 9e+18, which drops digits, and 7 as 7.0.
 # 1E10 is left alone, because it is also a hexadecimal serial number.
@@ -359,8 +360,10 @@ def sort_naturally(names: Iterable[str]) -> list[str]:
 
 
 def _escape_formula(value: object) -> object:
-    is_formula = isinstance(value, str) and value.lstrip("'").lstrip(" ").startswith(_FORMULA_PREFIXES)
-    return f"'{value}" if is_formula else value
+    if not isinstance(value, str):
+        return value
+    text = _TERMINAL_CONTROL.sub(lambda match: ascii(match[0])[1:-1], value)
+    return f"'{text}" if text.lstrip("'").lstrip(" ").startswith(_FORMULA_PREFIXES) else text
 
 
 def unescape_formula(cell: str) -> str:
@@ -369,14 +372,17 @@ def unescape_formula(cell: str) -> str:
 
 
 def write_table(file: TextIO, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """Write CSV. A string that a spreadsheet would evaluate gets a leading apostrophe; numbers do not."""
+    """Write CSV. A string that a spreadsheet would evaluate gets a leading apostrophe; numbers do not.
+
+    A control character that a terminal would interpret is written as its escape sequence.
+    """
     plain = csv.writer(file, lineterminator="\n")
     quoted = csv.writer(file, lineterminator="\n", quoting=csv.QUOTE_NONNUMERIC)
     plain.writerow(header)
     remaining = iter(rows)
     while batch := list(islice(remaining, _WRITE_BATCH_ROW_COUNT)):
         text = "\0".join(["", *[value for row in batch for value in row if isinstance(value, str)]])
-        if "\r" not in text and not _FORMULA_CELL.search(text):
+        if "\r" not in text and not _FORMULA_CELL.search(text) and not _TERMINAL_CONTROL.search(text):
             plain.writerows(batch)
             continue
         for row in batch:
