@@ -9,12 +9,13 @@ import argparse
 import random
 import sys
 import traceback
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from maskvote.cloud.dispatch.actions import Status
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.field.nights import THRESHOLD_BIN
@@ -37,6 +38,7 @@ OPERATION_WEIGHTS = {
     "acknowledge": 2,
     "close": 12,
     "reopen": 2,
+    "stale_command": 2,
     "close_silence": 1,
     "rotation": 1,
     "fault": 7,
@@ -89,6 +91,7 @@ class ModelCheck:
         self.random, self.transport = random.Random(seed), random.Random(f"{transport_seed or seed}")
         self.cluster, self.model = ModelCluster((0, 100)), FleetModel((0, 100))
         self.day, self.trace = 0, []
+        self.revisions = defaultdict(dict)  # of the listed rows: by alarm, and by its number of actions then
         self.recorders = [
             Recorder(self.random.choice(CLIP_SCHEDULES_H), letters[-1], list(enumerate(letters, -2)))
             for letters in (
@@ -223,6 +226,16 @@ class ModelCheck:
     def run_close(self):
         return self.run_command("close", *self.draw_target(), *self.draw_outcome())
 
+    def run_stale_command(self):
+        """Use the row that the list showed some operations ago, or now."""
+        name = self.draw_target()[0]
+        if not (seen := self.revisions[name]):
+            return "skipped"
+        action_count, revision = self.random.choice(list(seen.items())[-3:])
+        verb = self.random.choice(list(COMMAND_TYPES))
+        outcome = self.draw_outcome() if verb == "close" else ()
+        return self.run_command(verb, name, False, *outcome, seen=(action_count, revision))
+
     def draw_target(self):
         """Return an alarm's name, usually a sensor's latest, and whether the command names its group."""
         sensor = self.random.choice((0, 0, 1))
@@ -236,15 +249,18 @@ class ModelCheck:
             return outcome, None, None
         return outcome, self.day - self.random.choice((0, 0, 1, 1, 3)), self.random.choice((14, 14, 1, None))
 
-    def run_command(self, verb, name, is_group, outcome=None, repair_day=None, repair_hour=None):
+    def run_command(self, verb, name, is_group, outcome=None, repair_day=None, repair_hour=None, seen=None):
+        """`seen` has the number of the alarm's actions and its revision when the dispatcher saw it."""
         fields, repair = {"outcome": outcome} if outcome else {}, None
         if repair_day is not None:
             fields["repaired"] = format_day(repair_day, repair_hour)
             hours = (0, 24) if repair_hour is None else (repair_hour, repair_hour)
             repair = Repair(*(24 * repair_day + hour for hour in hours))
+        if seen is not None:
+            fields["expected_revisions"] = {self.cluster.prefix + self.cluster.find_id(name): seen[1]}
         expected = actual = "accepted"
         try:
-            self.model.run_command(verb, name, is_group, outcome, repair)
+            self.model.run_command(verb, name, is_group, outcome, repair, seen and seen[0])
         except RefusedError:
             expected = "refused"
         try:
@@ -340,6 +356,9 @@ class ModelCheck:
             for name in model.list_names()
             if (state := model.sensors[name.sensor].get_listed_state(model.get_alarm(name)))
         }
+        for row in cluster.list_alarms(cloud, statuses=tuple(Status)).alarms:
+            if name := cluster.parse_name(row.alarm_id):
+                self.revisions[name][len(model.get_alarm(name).actions)] = row.revision
         require_equal("list", expected, {name: (row.state, row.status) for name, row in rows if name})
         require_equal(
             "silences",

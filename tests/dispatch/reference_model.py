@@ -347,9 +347,10 @@ class FleetModel:
             members += [n for n in self.list_names() if n not in members and self._is_linked(member, n)]
         return sorted(members, key=lambda member: (self.get_alarm(member).opened_tick, member))
 
-    def run_command(self, verb, name, is_group, outcome=None, repair=None):
+    def run_command(self, verb, name, is_group, outcome=None, repair=None, seen_action_count=None):
         """`verb` is acknowledge, close or reopen. The command changes all of its alarms, or none."""
-        self.get_alarm(name)
+        if seen_action_count not in (len(self.get_alarm(name).actions), None):
+            raise RefusedError(f"{name} has changed since the dispatcher saw it")
         targets = self.select_members(verb, name, repair) if is_group else [name]
         previous, tick = deepcopy(self.sensors), next(_ticks)
         try:

@@ -56,7 +56,8 @@ def test_a_repair_labels_the_clips_before_it_and_the_quiet_ones_after_it(cluster
     cluster.add_night(2, "Q")
     cluster.add_night(3, "Q")
     assert cluster.fetch_labels(0) == [0, LEAK, LEAK, LEAK, NO_LEAK, NO_LEAK, 0]
-    assert cluster.list_cells(statuses=tuple(Status)) == []
+    assert cluster.list_cells() == []
+    assert cluster.list_cells("state", "status", statuses=tuple(Status)) == ["0-1 clear closed"]
 
 
 def test_the_day_of_a_repair_without_a_time_gets_no_label(cluster):

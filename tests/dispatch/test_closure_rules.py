@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud.dispatch.actions import get_actions
+from maskvote.cloud.dispatch.actions import Status, get_actions
 from maskvote.cloud.field import closure_labels
 from maskvote.cloud.state import commands
 from maskvote.field.nights import THRESHOLD_BIN, AlarmRule
@@ -152,6 +152,39 @@ def test_neither_a_verdict_nor_a_correction_links_a_closed_alarm_with_a_later_on
     cluster.close_alarms("0-g1", repaired=format_day(0, 7))
     assert list_actions(cluster) == ["closed", "repair_confirmed"] * 2
     assert cluster.list_cells("group_id", "status") == ["1-1 1-g1 open"]
+
+
+@pytest.mark.parametrize(("letters", "expected"), [("LLLQQ", "1-1 1-g1"), ("LLLLL", "1-1 0-g1")])
+def test_an_alarm_that_has_ended_stays_where_its_sensor_was(cluster, letters, expected):
+    def move_sensor(sensor, latitude):
+        cluster.run_command(
+            commands.UpdateSensors([cluster.sensors[sensor].name], commands.SiteColumns([latitude], [10.0]))
+        )
+
+    move_sensor(1, 61.0)
+    report_nights(cluster, letters[:3])
+    for sensor in (1, 2):
+        report_nights(cluster, "LLL", sensor=sensor)
+    report_nights(cluster, letters[3:], 2)
+    for latitude in (62.0, 61.0):
+        move_sensor(0, latitude)
+    assert cluster.list_cells("group_id", sensor=1) == [expected]
+    assert cluster.list_cells("group_id", sensor=2) == ["2-1 0-g1" if "Q" in letters else "2-1 2-g1"]
+
+
+def test_closed_alarms_that_have_ended_are_listed_on_request_from_the_latest_closure_on():
+    with patch_cloud_nodes():
+        cluster = ModelCluster((0, 1000, 2000))
+        for sensor, letters in enumerate(("LLLQQ", "LLLQQ", "LLL")):
+            report_nights(cluster, letters, sensor=sensor)
+        for alarm_id in ("2-1", "0-1", "1-1"):
+            cluster.close_alarms(alarm_id, outcome="no_leak")
+        assert cluster.list_cells("state", statuses=(Status.CLOSED,)) == [
+            "2-1 leak",
+            "1-1 clear",
+            "0-1 clear",
+        ]
+        assert (cluster.list_cells(), cluster.list_alarms(statuses=tuple(Status)).closed_count) == ([], 1)
 
 
 def test_a_late_report_does_not_link_two_alarms_of_one_sensor(cluster):

@@ -1,6 +1,7 @@
 """Changes of a history that must change nothing visible. No expected value comes from the reference model."""
 
 import pytest
+from msgspec.structs import replace
 
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
@@ -74,12 +75,18 @@ def test_a_revocation_and_a_reinstatement_add_only_their_events(check, is_closed
         assert (state.rows, state.labels, added_types) == (expected.rows, expected.labels, ["clear", "leak"])
 
 
-def test_a_refused_command_changes_nothing(check):
+def test_a_refused_or_stale_command_changes_nothing(check):
+    seen = {
+        row.alarm_id: row.revision
+        for row in check.cluster.list_alarms(sensor=0).alarms
+        if row.state == "leak"
+    }
     alarm_id, cluster = close_latest_alarm(check, "leak", None), check.cluster
     expected = read_states(cluster)
     for command_type, ids, fields in (
         (commands.AcknowledgeAlarms, [alarm_id], {}),
         (commands.ReopenAlarms, [alarm_id, "0-99"], {}),
+        (commands.CloseAlarms, [alarm_id], {"outcome": "no_leak", "expected_revisions": seen}),
         (commands.CloseAlarms, [alarm_id], {"outcome": "leak", "repaired": format_day(-9)}),
     ):
         with pytest.raises(InputError):
@@ -115,7 +122,9 @@ def test_splitting_or_repeating_reports_or_rotating_keys_changes_nothing(seed):
         check.run_operations(15)
         state = check.cluster.read_state()
         types = sorted((event_id.rsplit("/", 1)[0], group_id) for event_id, group_id in state.events)
-        results.append(state._replace(events=types))  # An action's ID ends in its log entry.
+        # An action's ID and a revision name a log entry, and a silence starts at the second of a contact.
+        rows = [replace(row, revision=0, start_s=(row.start_s or 0) // 3600) for row in state.rows]
+        results.append(state._replace(events=types, rows=rows))
     assert results[0] == results[1]
 
 

@@ -128,8 +128,9 @@ class AlarmCluster(ReportCluster):
         return (self.find_leader() if cloud is None else self.clouds[cloud]).node
 
     def list_alarms(self, cloud=None, **filters):
-        alarms = AlarmList(self.get_node(cloud).dispatch.take_snapshot())
-        return alarms.build_view(alarms.select_ranks(AlarmFilter(**filters)))
+        snapshot, selection = self.get_node(cloud).dispatch.take_snapshot(), AlarmFilter(**filters)
+        alarms = AlarmList(snapshot, has_closed_alarms=selection.has_closed_alarms)
+        return alarms.build_view(alarms.select_ranks(selection))
 
     def get_alarm(self, sensor=0, cloud=None):
         rows = self.list_alarms(cloud).alarms

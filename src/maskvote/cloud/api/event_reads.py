@@ -1,4 +1,4 @@
-"""The API's GET handlers for the event stream and for one sensor's page. They need no quorum."""
+"""The API's GET handlers for the event stream, which needs no quorum, and for one sensor's page."""
 
 import asyncio
 from datetime import date, timedelta
@@ -47,7 +47,7 @@ class EventReader:
         return replace(page, time_s=self._node.reports.clock.get_time_s())
 
     async def get_sensor(self, request: web.Request) -> views.SensorDetails:
-        is_current, node = await self._field.authorize_alarm_read(request), self._node
+        node = self._node
         radius_m, name = parse_group_radius_m(request), normalize_identifier(request.query.get("id", ""))
         await prepare_sensor_indexes(node.state)
         sensors = find_sensors(node.state, [name])
@@ -68,7 +68,7 @@ class EventReader:
             alarms=events,
             labels=list(describe_labels(node.state.sensor_names, labels)),
             votes=[views.RoundOutcome(row.round, row.outcome) for row in votes.votes],
-            is_current=is_current,
+            is_current=node.reports.is_current,
         )
 
     def _list_nights(self, sensor: int, labels: Rows) -> list[views.NightRow]:

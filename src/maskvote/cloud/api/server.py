@@ -89,7 +89,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/alarms.geojson", reader.alarms.get_geojson, *ALARM_PARAMETERS, needs_catch_up=False),
         read("/v1/alarm-events", reader.alarms.get_history, *HISTORY_PARAMETERS, needs_catch_up=False),
         read("/v1/events", events.get_events, *EVENT_PARAMETERS, needs_catch_up=False),
-        read("/v1/sensor", events.get_sensor, *SENSOR_PARAMETERS, needs_catch_up=False),
+        read("/v1/sensor", events.get_sensor, *SENSOR_PARAMETERS),
         read("/v1/evaluation", reader.field.get_evaluation, "district", *PAGE_PARAMETERS),
         read("/v1/labels", reader.field.get_labels, "sensor", "first_sensor", "district", *PAGE_PARAMETERS),
         read("/v1/label-progress", reader.field.get_label_progress, "district", *PAGE_PARAMETERS),

@@ -21,7 +21,7 @@ from maskvote.cloud.state.former_assignments import record_former_assignments, r
 from maskvote.cloud.state.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.state.pair_keys import replace_gateway_keys
 from maskvote.cloud.state.release_policy import configure_release_policy
-from maskvote.cloud.state.sites import get_sites
+from maskvote.cloud.state.sites import get_sites, record_moves
 from maskvote.cloud.state.trusted_clips import change_trusted_clips
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
@@ -78,7 +78,7 @@ def build_command_change(
     is_dispatch = isinstance(request.command, commands.DispatchCommand)
     if not is_dispatch:
         fleet_commands.validate_rollout(state, parts)
-    parts = parts | record_former_assignments(state, parts)
+    parts = parts | record_former_assignments(state, parts) | record_moves(state, parts, now_s)
     learning, next_fleet = parts.get("learning"), None if is_dispatch else parts.get("next_fleet")
     next_parameters = parts.get("next_parameters")
     has_pending_strata = (

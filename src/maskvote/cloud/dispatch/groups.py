@@ -22,9 +22,18 @@ MAX_NEIGHBOR_COUNT = 1024
 Indexes = NDArray[np.intp]
 
 
-def compute_points_m(snapshot: DispatchSnapshot, keys: Keys) -> NDArray[np.float64]:
-    """Return the alarms' geocentric positions as float64[n, 3], which are NaN if unknown."""
-    latitudes, longitudes = np.radians(snapshot.sites.get_degrees(keys >> SENSOR_SHIFT))
+def find_stop_times_s(snapshot: DispatchSnapshot, keys: Keys) -> NDArray[np.uint32]:
+    """Return when each of these retained alarms has ended or was closed, or MAX_TIME_S."""
+    spans, actions = snapshot.spans, snapshot.actions
+    closed_s = take_values(actions.closed_times_s, actions.find_latest_indexes(keys), MAX_TIME_S)
+    return np.minimum(spans.ended_s[find_keys(spans.keys, keys)], closed_s)
+
+
+def compute_points_m(
+    snapshot: DispatchSnapshot, keys: Keys, stops_s: NDArray[np.uint32]
+) -> NDArray[np.float64]:
+    """Return the alarms' geocentric positions at `stops_s` as float64[n, 3], which are NaN if unknown."""
+    latitudes, longitudes = np.radians(snapshot.sites.get_degrees(keys >> SENSOR_SHIFT, stops_s))
     radii = np.cos(latitudes)
     points = radii * np.cos(longitudes), radii * np.sin(longitudes), np.sin(latitudes)
     return np.asarray(EARTH_RADIUS_M * np.column_stack(points))
@@ -36,13 +45,12 @@ def find_first_alarms(snapshot: DispatchSnapshot, targets: Indexes, radius_m: fl
     The result is complete for the groups of `targets`, which also index the spans.
     """
     spans = snapshot.spans
-    points_m, first_indexes = compute_points_m(snapshot, spans.keys), np.arange(len(spans.keys))
+    stops_s = find_stop_times_s(snapshot, spans.keys)
+    points_m, first_indexes = compute_points_m(snapshot, spans.keys, stops_s), np.arange(len(spans.keys))
     located = np.flatnonzero(~np.isnan(points_m[:, 0]) & (spans.keys & SILENCE_BIT == 0))
     if not len(located) or radius_m <= 0:
         return first_indexes
-    keys, actions = spans.keys[located], snapshot.actions
-    closed_s = take_values(actions.closed_times_s, actions.find_latest_indexes(keys), MAX_TIME_S)
-    opened_s, ended_s = spans.opened_s[located], np.minimum(spans.ended_s[located], closed_s)
+    keys, opened_s, ended_s = spans.keys[located], spans.opened_s[located], stops_s[located]
     frontier = np.flatnonzero(np.isin(located, targets))
     links = _find_links(points_m[located], opened_s, np.maximum(opened_s, ended_s), frontier, radius_m)
     # One late report can end an alarm and start its sensor's next one, within the same second.

@@ -1,9 +1,12 @@
 """Where each sensor is installed: fixed-width rows by sensor index, and a heap of their texts.
 
 An update overwrites its rows and appends its texts, so the log replicates only those bytes.
+It also appends the positions that it replaces, since an alarm that has ended stays where it was.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -13,16 +16,20 @@ from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import SiteColumns
 from maskvote.errors import InputError
 from maskvote.protocol.field_messages import Rows
+from maskvote.protocol.report_backhaul import limit_time_s
 from maskvote.recordings.coordinates import find_position_problem
 from maskvote.recordings.tables import CONTROL_CHARACTER
 
-ROWS_PART, TEXTS_PART = "site_rows1", "site_texts1"
+ROWS_PART, TEXTS_PART, MOVES_PART = "site_rows1", "site_texts1", "site_moves1"
 UNITS_PER_DEGREE = 10**7
 MAX_TEXTS_SIZE_BYTES = 96 * 2**20  # With 2,000,000 sensors, the genesis entry then still fits its limit.
 MIN_COMPACTED_SIZE_BYTES = 2**16
 TEXT_COLUMNS = ("address", "material")
 # A text is offset << 16 | size. The position (0, 0) means that it is unknown.
 SITE_ROW = np.dtype([("latitude", "<i4"), ("longitude", "<i4"), *((name, "<i8") for name in TEXT_COLUMNS)])
+# The sensor had this position until `moved_s`.
+MOVE_ROW = np.dtype([("sensor", "<u4"), ("moved_s", "<u4"), ("latitude", "<i4"), ("longitude", "<i4")])
+MAX_MOVE_COUNT = 2**21  # 32 MiB. Beyond it, only the latest half remains.
 
 
 class SiteLists(NamedTuple):
@@ -34,19 +41,37 @@ class SiteLists(NamedTuple):
 
 @dataclass(frozen=True)
 class SiteTable:
-    """`data` has a SITE_ROW for the first sensors. The others have no site."""
+    """`data` has a SITE_ROW for the first sensors. The others have no site. `moves` has MOVE_ROWs."""
 
     data: bytes = b""
     texts: bytes = b""
+    moves: bytes = b""
 
     def take_rows(self, sensors: NDArray[np.integer]) -> Rows:
         held, rows = np.frombuffer(self.data, SITE_ROW), np.zeros(len(sensors), SITE_ROW)
         rows[sensors < len(held)] = held.take(sensors[sensors < len(held)])
         return rows
 
-    def get_degrees(self, sensors: NDArray[np.integer]) -> NDArray[np.float64]:
-        """Return float64[2, n] with the latitudes and longitudes, which are NaN if unknown."""
+    @cached_property
+    def _sorted_moves(self) -> tuple[NDArray[np.uint64], Rows]:
+        """Each move's sensor << 32 | moved_s, in ascending order, and its row."""
+        moves = np.frombuffer(self.moves, MOVE_ROW)
+        keys = moves["sensor"].astype(np.uint64) << 32 | moves["moved_s"]
+        order = np.argsort(keys, kind="stable")
+        return keys[order], moves.take(order)
+
+    def get_degrees(
+        self, sensors: NDArray[np.integer], times_s: NDArray[np.uint32] | None = None
+    ) -> NDArray[np.float64]:
+        """Return float64[2, n] with the latitudes and longitudes now or at `times_s`; NaN if unknown."""
         rows = self.take_rows(sensors)
+        if times_s is not None and self.moves:
+            keys, moves = self._sorted_moves
+            indexes = keys.searchsorted(sensors.astype(np.uint64) << 32 | times_s)
+            moves = moves.take(indexes, mode="clip")
+            is_moved = (indexes < len(keys)) & (moves["sensor"] == sensors)
+            for name in ("latitude", "longitude"):
+                rows[name][is_moved] = moves[name][is_moved]
         units = np.stack([rows["latitude"], rows["longitude"]])
         return np.where(units.any(axis=0), units / UNITS_PER_DEGREE, np.nan)
 
@@ -92,7 +117,25 @@ class SiteTable:
 def get_sites(state: ClusterState) -> SiteTable:
     if not state.log.has_part(ROWS_PART):
         return SiteTable()
-    return SiteTable(state.log.get_part(ROWS_PART), state.log.get_part(TEXTS_PART))
+    names = list(filter(state.log.has_part, (ROWS_PART, TEXTS_PART, MOVES_PART)))
+    return state.compute_cached("sites", names, lambda: SiteTable(*map(state.log.get_part, names)))
+
+
+def record_moves(state: ClusterState, parts: Mapping[str, object], now_s: float) -> dict[str, object]:
+    """Return the part that keeps the known positions which `parts` replace."""
+    if not isinstance(data := parts.get(ROWS_PART), bytes):
+        return {}
+    table = get_sites(state)
+    held = np.frombuffer(table.data, SITE_ROW)
+    changed = np.frombuffer(data, SITE_ROW, len(held))
+    is_moved = (held["latitude"] != changed["latitude"]) | (held["longitude"] != changed["longitude"])
+    sensors = np.flatnonzero(is_moved & (held["latitude"] | held["longitude"] != 0))
+    moves = np.zeros(len(sensors), MOVE_ROW)
+    moves["sensor"], moves["moved_s"] = sensors, limit_time_s(now_s)
+    moves["latitude"], moves["longitude"] = held["latitude"][sensors], held["longitude"][sensors]
+    if len(data := table.moves + moves.tobytes()) > MAX_MOVE_COUNT * MOVE_ROW.itemsize:
+        data = data[-MAX_MOVE_COUNT // 2 * MOVE_ROW.itemsize :]
+    return {MOVES_PART: data} if len(sensors) else {}
 
 
 def _append_texts(texts: bytearray, references: list[int], values: list[bytes]) -> list[int]:
