@@ -101,6 +101,12 @@ def run_alarms_command(
             "so their alarms may be missing or outdated; see `maskvote districts list`.",
             file=sys.stderr,
         )
+    if names := view.disconnected_districts:
+        listed = ", ".join(map(format_cell, names[:10])) + f" and {len(names) - 10} more" * (len(names) > 10)
+        print(
+            f"The alarms of {listed} are not current, since no gateway of theirs reaches this cloud node.",
+            file=sys.stderr,
+        )
     if is_geojson:
         from maskvote.cloud.dispatch.geojson import encode_geojson
 

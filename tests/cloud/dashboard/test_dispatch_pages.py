@@ -7,8 +7,10 @@ import http.client
 import json
 import threading
 from contextlib import contextmanager
+from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest.mock import Mock
+from zoneinfo import ZoneInfo
 
 import pytest
 from hypothesis import given
@@ -16,7 +18,9 @@ from hypothesis import strategies as st
 
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.dashboard import relay as relay_module
+from maskvote.cloud.api.dashboard.dispatch_pages import build_score_chart
 from maskvote.cloud.api.dashboard.map_settings import MapSettings, read_asset
+from maskvote.cloud.dispatch.views import NightRow
 from maskvote.errors import InputError, StalledError
 from tests.cloud.dashboard import browser
 from tests.cloud.dashboard.browser import HOSTILE_NAMES, needs_chromium, read_figures, read_table
@@ -182,6 +186,46 @@ def test_an_action_changes_only_what_its_dispatcher_has_seen(cluster):
         run_action(page, "s0-0-g1", "Close", "done for s0-0-1, s0-1-1.")
         assert [row["alarm_id"] for row in cluster.run_json("alarms")] == ["s1-0-1"]
         assert "Alarms: s1-0-1" in cluster.run("alarms", "acknowledge", "s0-0-g1")
+
+
+@needs_chromium
+def test_the_list_and_its_download_say_what_they_cover(cluster):
+    cluster.run("configure", "--time-zone", "Pacific/Pago_Pago")
+    with open_dashboard(cluster, "dispatcher") as (page, relay):
+        start = datetime.fromisoformat(cluster.run_json("alarms")[0]["start"])
+        assert read_alarms(page)["s0-0-1"][5] == str(start.astimezone(ZoneInfo("Pacific/Pago_Pago")).date())
+        with pytest.raises(InputError, match="is a dispatcher"):
+            relay.fetch_download("suspects", {})
+
+        relay._group_radius_m = 50
+        page.goto(f"{relay.url}?district=d0")
+        rows = csv.DictReader(browser.download_csv(page, "alarms").splitlines())
+        assert sorted(row["group_id"] for row in rows) == ["s0-0-g1", "s0-1-g1"]
+
+        send_request = relay._send_request
+
+        def fail_alarm_reads(address, request):
+            if request.path == "/v1/alarms":
+                raise StalledError("this cloud node is catching up")
+            return send_request(address, request)
+
+        relay._send_request = fail_alarm_reads
+        page.locator("#failure", has_text="catching up").wait_for()
+        assert len(read_alarms(page)) == 2 and page.get_attribute("#alarms", "data-stale")
+        relay._send_request = send_request
+        page.locator("#failure").wait_for(state="detached")
+        assert page.get_attribute("#alarms", "data-stale") is None
+
+        district = cluster.provisioned.topology.districts[0]
+        cluster.kill_nodes(*(f"gateway-{index}" for index in district.get_gateways()))
+        page.locator("#disconnected-districts", has_text="d0").wait_for()
+        rows = cluster.run_json("alarms")
+        assert {row["is_current"] for row in rows if row["district_id"] == "d0"} == {False}
+
+
+def test_no_line_joins_nights_across_a_gap():
+    nights = [NightRow(day, 1.0, False, 1, 0, None) for day in ("2030-12-10", "2030-12-11", "2031-01-07")]
+    assert [len(points) for points in build_score_chart(nights).segments["score"]] == [2, 1]
 
 
 def drop_reply(route):

@@ -24,7 +24,8 @@ from maskvote.field.nights import AlarmState
 from maskvote.recordings.tables import normalize_identifier
 
 HISTORY_PARAMETERS = (*PAGE_PARAMETERS, "district", "sensor")
-ALARM_PARAMETERS = (*HISTORY_PARAMETERS, "state", "status", "assignee", "group_radius_m")
+FILTER_PARAMETERS = ("district", "sensor", "state", "status", "assignee", "group_radius_m")
+ALARM_PARAMETERS = (*PAGE_PARAMETERS, *FILTER_PARAMETERS)
 
 MemberT = TypeVar("MemberT", bound=IntEnum)
 

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from maskvote.cloud.api import queries, views
 from maskvote.cloud.api.alarm_reads import AlarmReader
-from maskvote.cloud.api.authorization import authorize_request
+from maskvote.cloud.api.authorization import DISPATCHER_REFUSAL, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier, require_read_barrier
 from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.api.dashboard import downloads
@@ -151,7 +151,9 @@ class Reader:
             body = await asyncio.to_thread(downloads.encode_alarms, page.body)
         else:
             await require_read_barrier(self._node)
-            await authorize_request(self._node, request, "read-only", is_current=True)
+            operator = await authorize_request(self._node, request, "read-only", is_current=True)
+            if operator.role == "dispatcher":
+                raise ForbiddenError(f"operator {operator.name!r} {DISPATCHER_REFUSAL}")
             suspects = await queries.find_suspects(self._state, None)
             body = await asyncio.to_thread(downloads.encode_suspects, suspects)
         return web.Response(body=body, headers=downloads.get_download_headers(name))

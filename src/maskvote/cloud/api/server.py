@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api import recovery, writes
-from maskvote.cloud.api.alarm_reads import ALARM_PARAMETERS, HISTORY_PARAMETERS
+from maskvote.cloud.api.alarm_reads import ALARM_PARAMETERS, FILTER_PARAMETERS, HISTORY_PARAMETERS
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.backup_writer import BackupWriter, ReportsPendingError
 from maskvote.cloud.api.barrier import require_read_barrier
@@ -59,7 +59,14 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
 
     routes = [
         read("/v1/openapi.json", get_description, access="status", needs_catch_up=False),
-        read("/dashboard", reader.get_dashboard, "download", access="status", needs_catch_up=False),
+        read(
+            "/dashboard",
+            reader.get_dashboard,
+            "download",
+            *FILTER_PARAMETERS,
+            access="status",
+            needs_catch_up=False,
+        ),
         read("/v1/overview", reader.get_overview, access="status", needs_catch_up=False),
         read("/v1/status", reader.get_status, "confirm", access="status", needs_catch_up=False),
         read("/v1/local-status", reader.get_local_status, access="cloud", needs_catch_up=False),

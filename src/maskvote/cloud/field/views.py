@@ -50,7 +50,8 @@ class Alarms(msgspec.Struct, frozen=True):
 
     Sensors detect with version 0 until `has_release` is true. No gateway of `unreported_districts` has sent
     its reports since this node started. Unless `is_current`, this node may lack reports or commands.
-    `release_share` of the sensors are known to hold the release.
+    `release_share` of the sensors are known to hold the release. No gateway of `disconnected_districts`
+    reaches this node, so their rows are not current. `time_zone` is the cluster's.
     """
 
     time_s: float
@@ -65,6 +66,8 @@ class Alarms(msgspec.Struct, frozen=True):
     clear_count: int = 0
     closed_count: int = 0
     release_share: float | None = None
+    disconnected_districts: list[str] = []
+    time_zone: str = "UTC"
 
 
 def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:

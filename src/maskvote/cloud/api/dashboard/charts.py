@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 WIDTH, HEIGHT = 640, 220
 LEFT, RIGHT, TOP, BOTTOM = 40, 626, 10, 194
@@ -13,11 +14,15 @@ Point = tuple[float, float]
 
 @dataclass(frozen=True)
 class Chart:
-    """`series` are in SVG coordinates. A tick is (coordinate, label)."""
+    """`series` are in SVG coordinates. A tick is (coordinate, label).
+
+    `segments` has each series in runs, of which no line joins one to the next.
+    """
 
     series: dict[str, list[Point]]
     x_ticks: list[tuple[float, str]]
     y_ticks: list[tuple[float, str]]
+    segments: dict[str, list[list[Point]]]
 
 
 def compute_ticks(low: float, high: float, min_step: float) -> list[float]:
@@ -33,6 +38,7 @@ def build_chart(
     series: Mapping[str, Sequence[Point]],
     min_y_step: float,
     format_x: Callable[[float], str] = "{:.0f}".format,
+    max_x_gaps: Mapping[str, float] | None = None,
 ) -> Chart | None:
     """Scale (x, value) points to the plot area; return None if there are none."""
     points = [point for values in series.values() for point in values]
@@ -47,8 +53,17 @@ def build_chart(
     def scale_y(value: float) -> float:
         return round(BOTTOM - (value - y_ticks[0]) / (y_ticks[-1] - y_ticks[0]) * (BOTTOM - TOP), 1)
 
+    scaled = {
+        name: [(scale_x(x), scale_y(y)) for x, y in values] for name, values in series.items() if values
+    }
+    segments = {}
+    for name, values in scaled.items():
+        max_gap, pairs = (max_x_gaps or {}).get(name, math.inf), enumerate(pairwise(series[name]), 1)
+        stops = [0, *(index for index, (left, right) in pairs if right[0] - left[0] > max_gap), len(values)]
+        segments[name] = [values[start:stop] for start, stop in pairwise(stops)]
     return Chart(
-        {name: [(scale_x(x), scale_y(y)) for x, y in values] for name, values in series.items() if values},
+        scaled,
         [(scale_x(tick), format_x(tick)) for tick in x_ticks],
         [(scale_y(tick), f"{tick:g}") for tick in y_ticks],
+        segments,
     )

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from datetime import date
+from datetime import date, datetime
 from itertools import groupby
 from typing import Any
 
@@ -11,6 +11,7 @@ from maskvote.cloud.api.dashboard.map_settings import MapSettings
 from maskvote.cloud.api.views import Status
 from maskvote.cloud.dispatch.views import NightRow, SensorDetails
 from maskvote.cloud.field.views import AlarmRow, Alarms
+from maskvote.field.night_calendar import load_calendar
 
 FILTER_NAMES = ("district", "sensor", "state", "status", "assignee")
 LISTED_ALARM_COUNT = 300
@@ -51,6 +52,7 @@ def build_score_chart(nights: list[NightRow]) -> charts.Chart | None:
         {"score": points, "threshold of one clip": threshold},
         min_y_step=0.5,
         format_x=lambda day: f"{date.fromordinal(round(day)):%b %d}",
+        max_x_gaps={"score": 1},
     )
 
 
@@ -64,12 +66,14 @@ def render_sensor_page(data: PageData, settings: MapSettings) -> str:
 
 
 def _render_template(name: str, data: PageData, settings: MapSettings, **values: Any) -> str:
+    zone = load_calendar(data.alarms.time_zone).zone if data.alarms else None
     return page.render_page(
         name,
         None,
         data=data,
         groups=group_alarms(data.alarms),
         listed_alarm_count=LISTED_ALARM_COUNT,
+        format_date=lambda time_s: datetime.fromtimestamp(time_s, zone).date(),
         map_settings=settings,
         content_security_policy=build_security_policy(settings),
         **values,

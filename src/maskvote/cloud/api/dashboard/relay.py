@@ -73,10 +73,11 @@ class DashboardRelay(ThreadingHTTPServer):
         data = self._fetch_data({"sensor": sensor_id, "status": "all"}, sensor_id)
         return dispatch_pages.render_sensor_page(data, self.map_settings).encode()
 
-    def fetch_download(self, name: str) -> bytes:
+    def fetch_download(self, name: str, filters: Mapping[str, str]) -> bytes:
         self._client.reload_credential()
         self._client.select_node()
-        return self._client.send_request(Request("GET", "/dashboard", {"download": name}))
+        query = {**filters, "group_radius_m": str(self._group_radius_m)} if name == "alarms" else {}
+        return self._client.send_request(Request("GET", "/dashboard", {"download": name, **query}))
 
     def run_action(self, body: bytes) -> str:
         """Return the IDs of the alarms that have changed."""
@@ -138,9 +139,11 @@ class _RelayHandler(BaseHTTPRequestHandler):
                 self._send_body(server.fetch_page(), PAGE_HEADERS)
             case [("page", "sensor"), ("id", sensor_id)]:
                 self._send_body(server.fetch_sensor_page(sensor_id), headers)
-            case [("download", name)] if name in DOWNLOAD_NAMES:
+            case [("download", name), *filters] if name in DOWNLOAD_NAMES and dict(filters).keys() <= set(
+                FILTER_NAMES
+            ):
                 try:
-                    self._send_body(server.fetch_download(name), get_download_headers(name))
+                    self._send_body(server.fetch_download(name, dict(filters)), get_download_headers(name))
                 except (InputError, StalledError) as error:
                     self._send_error_text(HTTPStatus.SERVICE_UNAVAILABLE, error)
             case [("asset", name)] if name in ASSET_NAMES:

@@ -41,13 +41,14 @@ function containsSelection(section) {
 }
 
 // A section keeps its content, labelled with its time, if it has selected text or `page` lacks it.
-// One with `data-static` holds a form or the map, and is never replaced.
+// One with `data-static` holds a form or the map, and is never replaced. One with `data-transient` goes once `page` lacks it.
 function patchSections(page) {
   const main = document.querySelector("main");
   const time = document.querySelector("header time")?.textContent;
-  for (const section of main.children) {
+  for (const section of [...main.children]) {
     const isMissing = !page.getElementById(section.id) && !("static" in section.dataset);
-    if (time && isMissing) section.dataset.stale ??= `Not current: as of ${time}`;
+    if (isMissing && "transient" in section.dataset) section.remove();
+    else if (time && isMissing) section.dataset.stale ??= `Not current: as of ${time}`;
   }
   let previous = null;
   for (const next of page.querySelectorAll("section")) {
