@@ -182,7 +182,7 @@ def test_own_labels_count_only_if_their_sensors_outnumber_all_possible_liars():
     [(0, True, None), (119, True, None), (120, True, "deploy"), (179, False, None), (180, False, "deploy")],
 )
 def test_verdict_needs_a_turnout(reported_count, has_settled, expected):
-    sample = create_sample(3, 3, None)
+    sample = create_sample(3, 5, None)
     sample.counts[reported_count:] = 0
     assert get_decision(sample, has_settled=has_settled) == expected
 
@@ -192,8 +192,8 @@ def test_tiny_sample_has_no_verdict(sensor_count):
     assert get_decision(create_sample(4, -20, True, sensor_count), has_settled=True) is None
 
 
-@pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, "deploy")])
-def test_gateways_of_a_dominant_district_cannot_force_or_block_a_verdict(gain, expected):
+@pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, None), (3, "deploy")])
+def test_gateways_of_a_dominant_district_can_only_hold_a_small_gain_for_approval(gain, expected):
     """The district has 60% of the sample. Its gateways forward only the reports that oppose the truth."""
     sample = create_sample(5, gain, gain < 0 or None, 1000)
     is_dominant = np.random.default_rng(0).random(1000) < 0.6

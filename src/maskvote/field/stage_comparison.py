@@ -37,7 +37,8 @@ FULL_TURNOUT, MIN_TURNOUT = 0.9, 0.6
 # In points. Trimming about halves a real loss, and liars shift an equal release by up to 1 point.
 MAX_ACCURACY_LOSS, MAX_ALARM_INCREASE = 1.5, 5.0
 STANDARD_ERROR_COUNT = 2
-MAX_POSSIBLE_LOSS = 4.0  # in points, of compute_possible_loss
+# In points, of compute_possible_loss. A release gains up to 2 more on the clips that it has trained on.
+MAX_POSSIBLE_LOSS = 3.5
 
 
 class ClipGroup(IntEnum):
