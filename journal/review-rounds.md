@@ -289,3 +289,22 @@ These are releases without attackers (`python -m benchmarks.attacks.sparse_label
 | 2 of 20 districts | 1,000, of which a tenth have a leak | 86.0 | 87.8 |
 
 If the trusted clips of 200 `field` sensors lack whistling leaks, the last version finds 16% of them, and 31% without any defense (one tuning seed).
+
+## Versions that skip the review
+
+The retraction was a step of the first review round. Whatever left the schedule earlier kept the attackers' whole change: a release at an interval, a schedule that `configure --rounds` ended, `retrain` before the first release,
+a rollback, and labels that cancelled the review. Each cost 3 to 5 points where it was measured.
+
+| Option | Verdict |
+|---|---|
+| Release no version of the labelled rounds | `rollback` and the interval promise a release, and a shortened schedule would have none |
+| A rollback publishes the retracted mask | Simple, but the new version would not be the one that the operator named |
+| Retract toward the current schedule's start | A rollback to an earlier schedule would get three quarters of the release that it is meant to undo |
+| Retract toward version 0 | Safe, but it discards every earlier schedule. It is the fallback for versions of 0.4.0 |
+| **The optimizer's state says whether it needs the retraction, and each version's entry stores that** | Chosen |
+
+`retract_positions` is the input of every distillation, and a release's source, from which `retrain` starts, is the retracted mask. An entry grows by 20 bytes, and by the start's 4.6 kB in the labelled rounds of a later schedule. The archive stores each start once per block.
+
+We expected a hole where attackers own every leak holder of a labelled fleet: the risk is then low, so little is retracted. With 240 trusted clips, the last labelled version's release lost 0.5 to 1.6 points (two attacks, seeds 1 and 2), so we left that.
+
+The rule also applies to a schedule without review rounds. Its risk is about 0 unless outages leave few labelled voters.

@@ -59,3 +59,36 @@ A loss that is spread over the sensors is found reliably. These are the shares s
 | 600 | 100% | 25% | 0% |
 
 Trimming halves the loss, to 2.7 points, and opposing liars move an equal release by 1.1, hence the limit of 1.5. Where the two errors compete, it prefers to keep the deployed release.
+
+## Deploying needs evidence
+
+The rule above deployed whatever it did not stop. On seed 4001 and seven families, these shares of the trained versions that are 5 points worse were deployed:
+
+| Sensors | Labelled | No liars | A random tenth vouches | A tenth vouches, leak holders first |
+|---|---|---|---|---|
+| 800 | All | 4% | 20% | 65% |
+| 200 | All | 19% | 33% | 59% |
+| 800 | 30% | 15% | 29% | 94% |
+| 800 | 2% | 94% | 93% | 94% |
+
+We had rejected "no verdict from a pool that a tenth of the fleet could own", because accuracy would then never count with few labels. The last row shows that it hardly counted anyway.
+
+The trimmed mean still stops a release. To deploy one, the stage must now rule out a loss. It drops only the most favorable sensors, as many as a tenth of the *fleet* could be among the sensors with leak clips or among the others,
+in the worst of six divisions. The mean of the rest, less two standard errors, must be above a limit. Every cell of the table is then 0%.
+
+- **Its pools follow the reports.** Our first version took them from the labels, as the trimmed mean does. Liars could then invent leak clips whose scores do not change, stay below the trim, and dilute the loss.
+- **Each label's variance includes an unseen sensor that has changed by 50 points.** A handful of sensors without any change would otherwise have no error.
+- **A loss in the plain mean holds the release,** from the first stage on. A tenth that opposes a better release gives the same reports as a release that fails at those sites, so 99% of such releases now wait, where 98% were deployed.
+- **With labelled leaks at a tenth of the sensors or fewer, accuracy cannot stop a release either.** It waits.
+
+**Labels that the release has trained on** still count, since a stage has no others. We measured the bias instead, as the gain over version 0 on the sensors' clips less that on test clips, for three families with 100 and 200 sensors:
+0 to 1.8 points after one schedule, and 0 to 2.4 after three. So the limit must also hold back a release that *appears* 3 points worse. Shares deployed, on seed 1:
+
+| Limit | 3 points worse, lying leak holders: 200 sensors | 800 sensors | 0.5 to 3 better: 200 sensors | 800 sensors | 800, with 30% labelled |
+|---|---|---|---|---|---|
+| 4 | 3.9% | 17% | 57% | 71% | 26% |
+| **3.5** | 0.6% | 3.9% | 52% | 70% | 19% |
+| 3 | 0.1% | 0.3% | 47% | 69% | 12% |
+
+At 3, only 38% of the scripted releases that are equal deployed with 500 sampled sensors, against 77%. [Operations](../docs/operations.md#stages) has how many better releases wait. Nearly all of `field` and `utility` do, even with complete labels,
+because 13% of their sensors have a leak. Liars who sit exactly at the harmed sites can still hide a loss, since those sites have no other witness.

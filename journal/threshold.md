@@ -67,3 +67,45 @@ Points lost against that one, on 35 releases of seeds 1 to 7, attacked or not. *
 
 We took `b` = 0.1 up to 60 clips, rising to 0.55 at 240, and a rise of at most 0.35. Nothing changes from 240 clips on. One `builtin` fleet with 60 clips and complete labels loses 0.6 by it.
 We had expected the conversion to win, and the limit of 5% false positives to be the cause. That limit was not active in the bad runs: their threshold had been *raised*.
+
+## Attackers in small districts
+
+The cap at the third largest district was meant for two lying gateways. It gave the median to a tenth of the sensors wherever they filled small districts: half of the weight in a fleet of 170, 170 and six times 10, and up to 68% in the full-size fleet,
+whose cohort oversamples small districts. With only loud trusted leaks that cost up to 6.7 points.
+
+We first measured what a shifted median costs, by rescoring releases of that uneven fleet at each quantile of its honest statistics. Points against the median, on seeds 1 and 2:
+
+| Quantile | 0 | 0.2 | 0.65 | 0.75 | 0.85 | 1 |
+|---|---|---|---|---|---|---|
+| `utility`, loud trusted leaks | +4.0, +1.9 | +2.2, +0.7 | -0.6, -0.6 | -1.4, -1.5 | -2.9, -3.2 | -5.0, -7.0 |
+| `utility` | +0.9, +2.0 | +0.7, +1.3 | -0.9, -0.4 | -2.2, -1.1 | -3.6, -2.4 | -3.6, -2.4 |
+| `hydrophone` | -1.6, -0.6 | -1.5, -0.4 | +0.3, -0.2 | +0.4, -0.2 | +0.4, -0.2 | +0.4, -0.2 |
+
+`field` and `builtin` moved by at most 0.2. So a raised median is the danger, and a share of 40%, which reaches the quantile 0.83, is as bad as a majority. The shares below are calculated for the uneven fleet.
+
+| Option | Result |
+|---|---|
+| Weigh each vote by the sensors that it stands for | Tampered sensors have their tenth. The two large districts' gateways own the median |
+| The cap that minimizes the larger of both shares | Both have 40%, and 43% once honest sensors miss 40% of the rounds |
+| Move only as far as the capped and the uncapped median agree | Either attacker can hold the offset at 0, which is the whole loss |
+| The value with equal honest support on both sides | Gateways reach the quantile 0.95 |
+| **The weighted median, clipped to quantiles of the other districts** | Chosen |
+
+The upper limit is the lowest quantile that remains after removing any two districts, so two gateways cannot raise it. Its level rises from 0.6 with the share of those districts that tampered sensors could have, and the lower limit mirrors it.
+The two differ on purpose. The lower limit could raise the threshold, so it assumes that attackers cast every vote they can. The upper one assumes an equal turnout: with the strict bound, gateways reached the quantile 0.8 and more.
+
+Shifts in standard deviations, on real cohorts with a turnout of 60% (`tests/aggregation/test_threshold_median.py`):
+
+| Attack | Shift |
+|---|---|
+| Full size, attackers in the smallest districts | Under 0.25 |
+| They vote only in every second round; every fifth, with 15% of the districts silent; with 40% | Under 0.4; 0.6; 0.85 |
+| Sensors raise it, in any of five layouts | Under 0.5 |
+| Two gateways, in the full-size, an equal and a spread layout | Under 0.75 |
+| The gateways of 85% of the uneven fleet raise it | Under 1 |
+
+The risk now also follows from the statistics that arrived. Before, five attackers could set the median if the honest sensors had too few clips for one. The offset is limited to 3 logits, so a schedule's last rounds undo any earlier one.
+
+**Still open,** each with an expected failure. In the uneven fleet, both gateways can lower the median, and so can attackers who are 70% of all six small districts. Both give the same statistics as the other's attack with the opposite sign.
+The limit on trusted false positives bounds the loss, to 1.6 points above. In a fleet of 180, 10 and 10, the large district's gateway owns the median, because the tenth could be all the rest.
+Not tried: pooling the last five rounds by sensor, which would show that the small districts have more voters than can attack.
