@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from maskvote.field.nights import AlarmRule, AlarmState
 from maskvote.field.stage_comparison import has_turnout
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.registry import create_fleet
-from maskvote.protocol.stages import Stage
+from maskvote.protocol.stages import Stage, compute_ranks
 from maskvote.simulation.deterministic.machine import START_TIME_S
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_releases import gate  # noqa: F401
@@ -322,8 +323,34 @@ def test_samples_of_a_large_fleet_are_nested_and_favor_labelled_sensors():
         list_sampled_sensors(fleet, stage) for stage in (first, stages._extend_sample(fleet, first, 1))
     ]
     assert stages.count_stages(fleet) == 2 and set(samples[0]) < set(samples[1])
-    assert np.count_nonzero(first.select_sensors(samples[0])) == 2000
+    assert np.count_nonzero(first.select_uniform_sensors(samples[0])) == 2000
     assert np.bincount(strata[samples[0]])[1:].tolist() == [400, 100]
+
+
+@pytest.mark.parametrize("is_stored_by_0_4_0", [False, True])
+def test_labels_and_enrollments_during_a_stage_count_only_from_the_next_one(is_stored_by_0_4_0):
+    fleet = create_fleet(np.arange(10_000) % 20, bytes([LabelValue.NO_LEAK] * 40))
+    surveyed = create_fleet(np.arange(20_000) % 20, bytes([LabelValue.NO_LEAK] * 20_000))
+    first = stages._extend_sample(fleet, Stage(1, 7, (0, 0, 0)), 0)
+    if is_stored_by_0_4_0:
+        limits = first.rank_limits[0], int(np.sort(compute_ranks(7, np.arange(40)))[20]), 0
+        stored = msgspec.msgpack.decode(msgspec.msgpack.encode([1, 7, limits]), type=Stage)
+        np.testing.assert_array_equal(list_sampled_sensors(fleet, stored), list_sampled_sensors(fleet, first))
+        first, surveyed = stored, fleet
+    sample = list_sampled_sensors(fleet, first)
+    np.testing.assert_array_equal(list_sampled_sensors(surveyed, first), sample)
+    widened = list_sampled_sensors(surveyed, stages._extend_sample(surveyed, first, 1))
+    assert set(sample) < set(widened) and len(widened) <= surveyed.sensor_count // 4 + 20
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_stage_becomes_overdue_although_no_one_has_asked_for_the_status(has_failover):
+    cluster = StagedCluster()
+    cluster.stage_release()
+    cluster.scheduler.run_for(TIMEOUT_SLEEP_COUNT * cluster.state.cohort.plan.max_sleep_s + 2)
+    if has_failover:
+        cluster.find_leader().kill()
+    assert build_status(cluster.leader).progress.is_stage_overdue
 
 
 def test_leak_clips_that_a_vote_has_used_do_not_count_as_suspect(monkeypatch):

@@ -12,17 +12,31 @@ Decision = Literal["widen", "deploy", "stop"]
 
 
 class Stage(msgspec.Struct, frozen=True, array_like=True):
-    """A sensor is in the sample if its rank is below its stratum's element of `rank_limits`.
+    """The sample is fixed when the stage begins, so later labels and enrollments add no sensor to it.
 
-    Those of labelled sensors are no lower than the first, which alone gives a uniform sample.
+    Its uniform part has those of the first `sensor_count` sensors whose rank is below the first of the
+    `rank_limits`. `labelled_sensors` is the rest, as ascending uint32. Only a stage of maskvote 0.4.0 has no
+    `sensor_count`, and higher limits for the two labelled strata.
     """
 
     release_number: int
     seed: int
     rank_limits: tuple[int, int, int]
+    sensor_count: int | None = None
+    labelled_sensors: bytes = b""
 
-    def select_sensors(self, sensors: ArrayLike, strata: ArrayLike = 0) -> NDArray[np.bool_]:
-        return np.asarray(compute_ranks(self.seed, sensors) < np.take(self.rank_limits, np.asarray(strata)))
+    def select_uniform_sensors(self, sensors: ArrayLike) -> NDArray[np.bool_]:
+        is_enrolled = self.sensor_count is None or np.less(sensors, self.sensor_count)
+        return np.asarray((compute_ranks(self.seed, sensors) < self.rank_limits[0]) & is_enrolled)
+
+    def select_sensors(self, sensors: ArrayLike, strata: ArrayLike) -> NDArray[np.bool_]:
+        if self.sensor_count is None:
+            return np.asarray(
+                compute_ranks(self.seed, sensors) < np.take(self.rank_limits, np.asarray(strata))
+            )
+        labelled, indexes = np.frombuffer(self.labelled_sensors, "<u4"), np.asarray(sensors, np.uint32)
+        is_listed = labelled.searchsorted(indexes, "right") > labelled.searchsorted(indexes)
+        return np.asarray(self.select_uniform_sensors(sensors) | is_listed)
 
 
 def compute_ranks(seed: int, sensors: ArrayLike) -> NDArray[np.int64]:

@@ -139,8 +139,10 @@ class StageMonitor:
 
     def run_check(self) -> None:
         """Count the new reports and propose a due verdict, now and from then on."""
-        delay_s = CHECK_INTERVAL_S
-        if self._reports.is_synchronized and self._state.releases.staged is not None:
+        delay_s, staged = CHECK_INTERVAL_S, self._state.releases.staged
+        if staged is not None:  # Every node times the stage from its start, since any may lead later.
+            self.timer.update_age_s(staged.entry_index, 0.0)
+        if self._reports.is_synchronized and staged is not None:
             self._update_sample()
             self._queue_relabelled_sensors()
             for sensor in list(islice(self._queue, SENSORS_PER_STEP)):
@@ -179,7 +181,7 @@ class StageMonitor:
             _take_rows(self._sample.label_strata, sources),
         )
         self._sample = SampleCounts(
-            counts, state.sensor_districts[sensors], stage.select_sensors(sensors), strata
+            counts, state.sensor_districts[sensors], stage.select_uniform_sensors(sensors), strata
         )
         self._sensors, self._label_entries = sensors, _take_rows(self._label_entries, sources)
         self._rows = {sensor: row for row, sensor in enumerate(sensors.tolist())}

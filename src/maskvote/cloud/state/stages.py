@@ -45,22 +45,28 @@ def _compute_uniform_size(fleet: Fleet, stage_index: int) -> int:
 
 
 def _find_rank_limit(ranks: NDArray[np.int64], count: int) -> int:
-    """Return the limit that selects `count` of `ranks`, but at most MAX_SAMPLE_SHARE of them."""
-    count = min(count, int(MAX_SAMPLE_SHARE * len(ranks)))
+    """Return the limit that selects `count` of `ranks`, which has more elements."""
     return int(np.partition(ranks, count)[count]) if count else 0
 
 
 def _extend_sample(fleet: Fleet, stage: Stage, stage_index: int) -> Stage:
-    """No limit falls, so each sample contains the previous one."""
+    """Each sample contains the previous one."""
     sensors = np.flatnonzero(~fleet.get_revoked())
     ranks, strata = compute_ranks(stage.seed, sensors), fleet.get_strata()[sensors]
-    uniform = max(stage.rank_limits[0], _find_rank_limit(ranks, _compute_uniform_size(fleet, stage_index)))
-    count = STAGE_SIZES[stage_index].labelled_count
-    no_leak, leak = (
-        max(uniform, stage.rank_limits[value], _find_rank_limit(ranks[strata == value], count))
-        for value in (LabelValue.NO_LEAK, LabelValue.LEAK)
+    limit = max(stage.rank_limits[0], _find_rank_limit(ranks, _compute_uniform_size(fleet, stage_index)))
+    is_sampled = stage.select_sensors(sensors, strata) | (ranks < limit)
+    for value in (LabelValue.NO_LEAK, LabelValue.LEAK):
+        is_member = strata == value
+        count = min(
+            STAGE_SIZES[stage_index].labelled_count, int(MAX_SAMPLE_SHARE * np.count_nonzero(is_member))
+        )
+        missing_count = max(0, count - int(np.count_nonzero(is_member & is_sampled)))
+        rows = np.flatnonzero(is_member & ~is_sampled)
+        is_sampled[rows[ranks[rows] < _find_rank_limit(ranks[rows], missing_count)]] = True
+    labelled = sensors[is_sampled & (ranks >= limit)].astype("<u4").tobytes()
+    return replace(
+        stage, rank_limits=(limit, limit, limit), sensor_count=fleet.sensor_count, labelled_sensors=labelled
     )
-    return replace(stage, rank_limits=(uniform, no_leak, leak))
 
 
 def list_sampled_sensors(fleet: Fleet, stage: Stage) -> NDArray[np.intp]:
