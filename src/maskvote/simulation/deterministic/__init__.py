@@ -15,7 +15,7 @@ release among injected frames. `--stages` stages each round's release, and ends 
 - Process: kill, power loss, pause, reboot loop, slow worker.
 - Disk: roll-back, wipe, full disk and damaged rows on any role; a log that is compacted to 2 or 5 entries.
 - Network: one-way and partial partitions, resets, delays; slow links with large entries, and one cut link,
-  between cloud nodes; radio loss and duplication.
+  between cloud nodes; a cut while a cloud node copies the reports; radio loss and duplication.
 - Clock: drift, and wall clocks that step by up to a day.
 - Dishonest device: forged versions and releases; a cloned sensor.
 - Disaster: an override of gateways that later return; the loss of all cloud disks, and a restore of any
@@ -31,6 +31,9 @@ also checks that a cloud node has every saved report, that no nonce repeats, tha
 that no node raises an exception. For P1 it looks up every compacted version. For P3 it requires the votes
 that were saved in a pause, and recomputes each round from its counted votes. `maskvote verify` shares these
 invariants (`maskvote.simulation.invariants`).
+
+A backup must have every batch that two cloud nodes had at its request, and after its restore every cloud node
+must have the backup's batches.
 
 Convergence means that a new round commits, devices have the latest version, release (P10) and labels, every
 cloud node has the acknowledged reports and their alarms (P12), the servers' damaged rows are repaired, and

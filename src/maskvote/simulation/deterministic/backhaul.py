@@ -10,6 +10,7 @@ import msgspec
 
 from maskvote.protocol.backhaul_messages import DECODERS
 from maskvote.protocol.keys import Identity, Role
+from maskvote.protocol.report_backhaul import BucketRows
 from maskvote.simulation.deterministic.deployment import create_identity
 from maskvote.simulation.deterministic.machine import Machine
 from maskvote.simulation.deterministic.scheduler import Event, Scheduler
@@ -47,7 +48,8 @@ class Endpoint:
 class Backhaul:
     """`blocked` holds directed (sender, receiver) links, and `link_rates` their limits in bytes per second.
 
-    `on_send` sees each message before it is encoded.
+    `on_send` sees each message before it is encoded. No replicated rows reach the `stalled_copies`, as if
+    their tables were very large; whoever removes a name must end its sessions.
     """
 
     def __init__(
@@ -59,6 +61,7 @@ class Backhaul:
         self.blocked: dict[tuple[str, str], int] = {}
         self.link_rates: dict[tuple[str, str], float] = {}
         self.extra_delays_s: dict[str, float] = {}
+        self.stalled_copies: set[str] = set()
         self.on_send: Callable[[str, Any], None] = lambda sender, message: None
         self.endpoints: dict[Endpoint, None] = {}
 
@@ -219,6 +222,8 @@ class SimulatedTransport:
             self._open(endpoint)
         elif item is Signal.CLOSE:
             self.close(endpoint)
+        elif isinstance(item, BucketRows) and self.name in self._backhaul.stalled_copies:
+            return
         elif endpoint.is_open:
             assert self._machine.node is not None
             self._machine.node.handle_message(endpoint.remote.transport.name, item)

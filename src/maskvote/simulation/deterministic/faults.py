@@ -33,6 +33,7 @@ TRIGGER_EVENTS = (
     "vote_acknowledged",
 )
 MIN_DURATION_S, MAX_DURATION_S = 0.02, 6.0
+MAX_COPY_DURATION_S = 3.0
 REBOOT_LOOP_COUNT = 20
 # A large entry takes from 0.3 to 25 s on a throttled link, and does or does not fit into one Accept.
 LINK_RATES_BYTES_PER_S, LARGE_PART_SIZES_BYTES = (1e5, 3e5, 1e6), (300_000, 1_500_000, 2_500_000)
@@ -317,16 +318,28 @@ class FaultInjector:
             if transport is not None and self._random.random() < 0.6:
                 transport.disconnect(peer)
 
-    def reset_cloud_links(self, machine: Machine[Any]) -> None:
-        """End its sessions with the other cloud nodes, and keep new ones from opening for a while."""
-        if self._is_healed or (transport := self._cluster.backhaul.transports.get(machine.name)) is None:
+    def interrupt_copy(self, machine: Machine[Any], before_reset: Callback) -> None:
+        """Let a cloud node get the log and no reports, and then cut it off from its peers for a while."""
+        backhaul, peers = (
+            self._cluster.backhaul,
+            [cloud for cloud in self._cluster.clouds if cloud is not machine],
+        )
+        if self._is_healed or machine.name in backhaul.stalled_copies:
             return
-        self.counts["reset_cloud_links"] += 1
-        self.on_fault("reset_cloud_links", machine.name)
-        peers = [cloud for cloud in self._cluster.clouds if cloud is not machine]
-        for peer in peers:
-            transport.disconnect(peer.name)
-        self._cut_links(machine, peers, self._draw_duration_s())
+
+        def reset_links() -> None:
+            before_reset()
+            backhaul.stalled_copies.remove(machine.name)
+            if (transport := backhaul.transports.get(machine.name)) is not None:
+                for peer in peers:
+                    transport.disconnect(peer.name)
+            if not self._is_healed:
+                self._cut_links(machine, peers, self._draw_duration_s())
+
+        self.counts["interrupt_copy"] += 1
+        self.on_fault("interrupt_copy", machine.name)
+        backhaul.stalled_copies.add(machine.name)
+        self._schedule_repair(reset_links, self._random.uniform(MIN_DURATION_S, MAX_COPY_DURATION_S))
 
     def slow_links(self, machine: Machine[Any]) -> None:
         delays_s = self._cluster.backhaul.extra_delays_s

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from maskvote.cloud.node import CloudNode
 from maskvote.cloud.state import commands
 from maskvote.consensus.snapshot import RETAINED_ENTRY_COUNT
 from maskvote.protocol.registry import get_quorum_size
@@ -21,6 +22,7 @@ from maskvote.simulation.deterministic.dispatch import DispatchActivity
 from maskvote.simulation.deterministic.duty_cycle import RADIO, start_hello_flood
 from maskvote.simulation.deterministic.faults import FaultInjector
 from maskvote.simulation.deterministic.field import FieldActivity
+from maskvote.simulation.deterministic.machine import Machine
 from maskvote.simulation.deterministic.operator_actions import EXTRA_SENSOR_COUNT, OperatorActions
 from maskvote.simulation.deterministic.reads import Reader
 from maskvote.simulation.deterministic.stages import StageActivity
@@ -35,7 +37,7 @@ RETAINED_ENTRY_COUNTS = (2, 5, RETAINED_ENTRY_COUNT)
 MAX_WORKER_DELAY_S = 1.5
 MAX_CLOCK_DRIFT = 0.01
 REVIEW_STEP_COUNT = 4
-COPY_INTERRUPTION_PROBABILITY = 0.7
+COPY_INTERRUPTION_PROBABILITY = 0.5
 
 
 def run_schedule(
@@ -188,9 +190,11 @@ class Schedule:
             and (node := self.cluster.clouds[CLOUD_NAMES.index(name)].node)
         ):
             node.log.retained_entry_count = self._retained_count
-        if kind == "reports_catching_up" and name in self._lost_disks:
+        if kind == "booted" and name in self._lost_disks:
             self._lost_disks.remove(name)
-            self.cluster.scheduler.call_later(0, partial(self._interrupt_copy, name))
+            if self._random.random() < COPY_INTERRUPTION_PROBABILITY:
+                cloud = self.cluster.clouds[CLOUD_NAMES.index(name)]
+                self._injector.interrupt_copy(cloud, partial(self._request_backup, cloud))
         elif kind == "disk_restored" and name in CLOUD_NAMES:
             self._lost_disks.add(name)
         if self._write_trace is not None and kind != "nonce_used":
@@ -200,13 +204,9 @@ class Schedule:
             )
             self._write_trace(f"{self.cluster.scheduler.now_s:8.4f} {name:12} {kind} {' '.join(values)}")
 
-    def _interrupt_copy(self, name: str) -> None:
-        """Ask a node that copies the reports for a backup, and mostly reset its links to its peers."""
-        cloud = self.cluster.clouds[CLOUD_NAMES.index(name)]
-        if cloud.node is not None and cloud.is_running:
+    def _request_backup(self, cloud: Machine[CloudNode]) -> None:
+        if cloud.node is not None and cloud.is_running and cloud.node.log.is_caught_up:
             self._reader.taker.start_backup(cloud.node)
-            if self._random.random() < COPY_INTERRUPTION_PROBABILITY:
-                self._injector.reset_cloud_links(cloud)
 
     def _schedule_faults(self) -> None:
         """A schedule uses a random subset of the fault kinds, so that it repeats some of them often."""
