@@ -13,6 +13,7 @@ A changed file is matched in this order:
 1. With the same audio and two capture stamps, the stamps decide.
 2. With the same audio otherwise, it is a copy if the file time or the modification time is the same.
 3. With other audio, it completes the earlier file only under the same name and the same stamp, within 10 minutes. If it has not grown, the last scan must also be that recent.
+4. Files without stamps are copies if they repeat the names and audio of clips that span 12 hours or more, and have themselves all been written within 3.
 
 A stamp is stale if the sensor has seen it under that name beside other audio. An import stamp also has its clip's SHA-256.
 
@@ -20,7 +21,7 @@ A stamp is stale if the sensor has seen it under that name beside other audio. A
 
 | Option | Result |
 |---|---|
-| Identify a clip by its audio alone | Rejected: a stuck recorder writes the same samples every night, and each night must count. So a plain `cp` without a stamp, under a name without a date, is a new clip |
+| Identify a clip by its audio alone | Rejected: a stuck recorder writes the same samples every night, and each night must count. So a plain `cp` of one clip without a stamp, under a name without a date, is a new clip |
 | Delete an import stamp once the sensor has read it | Rejected: the stamp is what dates the clip after a loss of the state, and the sensor may lack write access |
 | Bind an import stamp to the size and modification time | Rejected: copying the directory changes the time. The hash costs one read per new file |
 | Compare a stamp file's time with its clip's | Rejected: the devices that need stamps have no reliable clock |

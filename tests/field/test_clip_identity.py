@@ -144,6 +144,7 @@ def test_an_import_does_not_displace_the_deleted_clips_of_the_last_nights(tmp_pa
 
 def test_deleted_clips_keep_their_imported_labels_beyond_the_rescored_nights(tmp_path, monkeypatch):
     monkeypatch.setattr(clip_history, "MIN_KEPT_CLIP_COUNT", 0)
+    monkeypatch.setattr(clip_history, "DELETION_GRACE_MINUTES", 0)
     sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
     sensor.run_nights("QQQQ", kept_count=1)
     sensor.import_labels(4)
@@ -178,3 +179,49 @@ def test_a_stamp_beside_a_links_target_dates_the_clip(tmp_path, monkeypatch):
     (sensor.directory / "link.wav").symlink_to(clip)
     sensor.run_wake(1)
     assert [entry.batch.source for entry in list_entries(sensor)] == [BatchSource.STAMPS]
+
+
+def test_a_file_that_is_completed_after_its_batch_was_reported_corrects_that_night(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "scans")
+    sensor.run_wake(-12)
+    for hour in range(2, 5 * 24, 24):
+        partial = sensor.record_clip(hour, "U")
+        sensor.run_wake(hour + 0.02)
+        sensor.write_clip(hour + 0.03, "L", name=partial.name).write_text(
+            f"[{3 + hour / 1e5}, 0, 1]".ljust(60)
+        )
+        os.utime(partial, (convert_hour(hour + 0.03),) * 2)
+        sensor.run_wake(hour + 0.04)
+        sensor.run_wake(hour + 5)
+    assert [(entry.batch.positive_count, entry.batch.is_uncertain) for entry in list_entries(sensor)] == [
+        (1, False)
+    ] * 5
+    assert sensor.list_states() == ["LEAK"]
+
+
+@pytest.mark.parametrize("mode", ["stamps", "once"])
+def test_a_directory_that_is_copied_without_its_times_adds_no_clip(tmp_path, monkeypatch, mode):
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.run_nights("QQQQLL")
+    times_s = sensor.process._history.clips.times_s.tolist()
+    shutil.copytree(sensor.directory.rename(tmp_path / "old_card"), sensor.directory)
+    for path in sensor.directory.iterdir():
+        os.utime(path, (convert_hour(134),) * 2)
+    sensor.run_wake(135, 150)
+    assert sensor.process._history.clips.times_s.tolist() == times_s
+    sensor.run_nights("L", first_day=6)
+    assert (count_recorded_clips(sensor), sensor.list_states()) == (7, ["LEAK"])
+
+
+def test_a_scan_before_the_directory_is_mounted_forgets_no_clip(tmp_path, monkeypatch):
+    monkeypatch.setattr(clip_history, "MIN_KEPT_CLIP_COUNT", 0)
+    monkeypatch.setattr(rescoring, "RESCORED_NIGHT_COUNT", 1)
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_nights("LLQQQQ")
+    for hour in (130, 600):
+        unmounted = sensor.directory.rename(tmp_path / "unmounted")
+        sensor.directory.mkdir()
+        sensor.run_wake(hour, hour + 1)
+        unmounted.replace(sensor.directory)
+        sensor.run_wake(hour + 1, hour + 470)
+    assert count_recorded_clips(sensor) == 6

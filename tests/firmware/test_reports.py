@@ -75,7 +75,7 @@ def test_reporter_decides_like_the_python_one(seed):
     host = create_sensor_host(MemoryStore(), clock, clock, network.record_event)
     host.get_random_bytes = random.Random(sensor.sensor_index).randbytes
     store, config, release = SensorStore(host, 0), create_config(network), 0
-    reporter = Reporter(store, config, journal := Journal(store))
+    reporter = Reporter(store, config, journal := Journal(store, b"kernel"))
     sensor.random, host.get_random_bytes = random.Random(1), random.Random(1).randbytes
     acknowledged_count = 0
     for _ in range(300):
@@ -87,7 +87,7 @@ def test_reporter_decides_like_the_python_one(seed):
             random_state = sensor.random.getstate()
             sensor.start()
             sensor.random.setstate(random_state)
-            reporter = Reporter(store, config, journal := Journal(store))
+            reporter = Reporter(store, config, journal := Journal(store, b"kernel"))
         if rng.random() < 0.35:
             now, duration_minutes, clip_count = (
                 journal.get_stamp(),

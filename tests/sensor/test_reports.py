@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.protocol.reports import Batch, BatchSource, Receipt, Stamp, encode_receipt
-from maskvote.protocol.sensor_messages import Section
+from maskvote.protocol.sensor_messages import FetchRequest, Section
 from maskvote.sensor.agent import WakeResult
 from tests.sensor.device_harness import Device, record_nights
 from tests.sensor.radio_harness import LATENCY_S, RadioNetwork
@@ -191,3 +191,16 @@ def test_an_outage_does_not_lower_the_datagram_size():
         network.set_impairments(loss_rate)
         network.run_rounds(10)
     assert not network.events["datagram_limit_lowered"]
+
+
+def test_a_batch_that_is_revised_while_its_report_is_in_flight_is_sent_again():
+    network = create_field_network()
+    network.run_wake(agent := network.boot_sensor())
+    record_nights(agent, [-3])
+    _, report = agent.reporter.extend_request(0, FetchRequest(0), 900)
+    revised = replace(report.batches[0], score_bin=200, positive_count=1, revision=1)
+    agent.journal.rescore_batch(0, revised, report.release)
+    agent.reporter.resend_batches(0)
+    assert agent.reporter.apply_reply(0, report, {Section.RECEIPT: encode_receipt(Receipt())})
+    network.run_wake(agent)
+    assert network.batches[0] == {0: revised}

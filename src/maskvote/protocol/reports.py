@@ -50,7 +50,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     `positive_count` clips score above the release's threshold. `outcomes` counts the true and false negatives
     and the false and true positives by the sensor's own labels, and has changed `revision` times.
     `has_used_leaks`: `outcomes` omits a clip with a leak label, because a vote has used it. A change of it
-    also raises `revision`.
+    also raises `revision`, as does one of the scores within a release.
     """
 
     source: BatchSource

@@ -69,9 +69,10 @@ class SensorAgent:
         self.models = HeldModels(store, config, enrollment)
         self.review = ReviewInputs(store, enrollment, self.models)
         self.clock = PersistentClock(store)
-        self.budget = AirtimeBudget(store, config, self.clock, boot or Boot())
+        boot = boot or Boot()
+        self.budget = AirtimeBudget(store, config, self.clock, boot)
         self.timing = WakeTiming(store, self.clock, enrollment.parameters.round_period_s, self.models)
-        self.journal, self.device = Journal(store), DeviceStatus(store, self.clock)
+        self.journal, self.device = Journal(store, boot.kernel_id), DeviceStatus(store, self.clock)
         self.reporter = Reporter(store, config, self.journal)
         self._update_pacing()
         self._link = link = RadioLink(

@@ -37,6 +37,7 @@ from maskvote.sensor.clip_records import (
     is_same_recording,
     is_stamp_stale,
     list_lookup_keys,
+    match_directory_copy,
 )
 from maskvote.sensor.journal import DAY_MINUTES, Journal
 from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, compute_row_key
@@ -50,6 +51,7 @@ VOTED_TIMES_KEY, MODEL_RELEASES_KEY = 2**62, 2**62 + 1  # above the key of any c
 MAX_VOTED_CLIP_COUNT = 4096
 # Deleted clips are kept while their batch would be scored again, within these counts.
 MIN_KEPT_CLIP_COUNT, MAX_KEPT_CLIP_COUNT = 8 * HISTORY_LENGTH, 32768
+DELETION_GRACE_MINUTES = 14 * DAY_MINUTES  # A missing file may be on a disk that is not mounted.
 MAX_EARLY_BATCH_COUNT, EARLY_BATCH_WINDOW_MINUTES = 4, 720
 
 
@@ -108,7 +110,7 @@ class ClipHistory:
     def update_journal(self, release: int, model_hash: bytes, scores: Sequence[tuple[int, bool]]) -> None:
         """Add the batches that are due, and score recent ones again. `scores` are (bin, is_uncertain).
 
-        A batch keeps its scores until `model_hash` changes, since the retained clips may have changed.
+        A batch keeps its scores until `model_hash` changes or one of its files is completed.
         """
         journal, rows_by_batch = self._journal, defaultdict[int | None, list[int]](list)
         records = self._list_row_records()
@@ -130,6 +132,15 @@ class ClipHistory:
                 has_used_leaks |= label == LabelValue.LEAK and not is_unused[row]
             return batching.score_batch(batch, [scores[row] for row in rows], labels, has_used_leaks)
 
+        for row, record in enumerate(records):
+            number = self._get_batch_number(record)
+            if record.needs_rescoring and model_hash:
+                if number is not None and (entry := journal.get_entry(number)) is not None:
+                    self._revise_batch(
+                        number, score_rows(number, entry.batch, rows_by_batch[number]), release
+                    )
+                for key in self._row_keys[row]:
+                    self._save_record(key, replace(self._records[key], needs_rescoring=False))
         first_number = rescoring.find_first_rescored_number(journal)
         evaluated_numbers, changed_numbers = set(rescoring.list_evaluated_numbers(journal)), []
         for number in range(min([first_number, *evaluated_numbers]), journal.next_number):
@@ -173,6 +184,13 @@ class ClipHistory:
 
     def _list_row_records(self) -> list[ClipRecord]:
         return [self._records[keys[0]] for keys in self._row_keys]
+
+    def _revise_batch(self, number: int, batch: Batch, release: int) -> None:
+        """Of one release's scores, the cloud keeps those with the highest revision."""
+        held = self._journal.entries[number - self._journal.first_number].batch
+        if batch != held:
+            self._journal.rescore_batch(number, replace(batch, revision=held.revision + 1), release)
+            self._reporter.resend_batches(number)
 
     def _assign_batch(self, row: int, number: int, offset_s: int) -> None:
         journal_id = self._journal.journal_id
@@ -227,6 +245,8 @@ class ClipHistory:
         """`new_stamps` has the stamp of each listed file that is new or has changed, by key."""
         records, journal, known = self._records, self._journal, defaultdict[Hashable, list[int]](list)
         copies = self._group_keys()
+        unstamped = {key: listed[key][0] for key, stamp in new_stamps.items() if not stamp}
+        copied_keys = match_directory_copy(records, unstamped)
 
         def index_record(key: int) -> None:
             for lookup_key in list_lookup_keys(records[key].file, records[key].stamp):
@@ -256,7 +276,8 @@ class ClipHistory:
                 for other in keys
                 if is_same_recording(records[other], file, candidate, other in listed, is_scan_recent)
             )
-            if (original_key := next(matches, None)) is None:
+            original_key = next(matches, copied_keys.get(key))
+            if original_key is None or original_key not in records:
                 if key in records:  # Only the stamp tells the two recordings apart.
                     save_record(compute_row_key(f"{key}/{records[key].stamp.hex()}"), records[key])
                 arrival = self._date_clip(file, b"" if is_stale else stamp, now, uptime_s)
@@ -265,6 +286,7 @@ class ClipHistory:
             original = records[original_key]
             if original.file.clip.features != file.clip.features:  # `file` completes it.
                 self._save_record(original_key, None)
+                original = replace(original, needs_rescoring=self._get_batch_number(original) is not None)
             imported = None if is_stale else self._import_record(original, file, stamp)
             if imported is not None:
                 for other in copies.pop(original.recording_id):
@@ -306,13 +328,17 @@ class ClipHistory:
 
     def _prune_records(self, listed: dict[int, ListedClip]) -> None:
         """Imported clips are dropped first. The latest ones of each label stay, as many as a vote uses."""
-        deleted = []
+        deleted, now_minutes = [], self._journal.get_stamp().minutes
         for keys in self._group_keys().values():
             record, unlisted_keys = self._records[keys[0]], [key for key in keys if key not in listed]
-            if len(unlisted_keys) < len(keys):
-                for key in unlisted_keys:
+            is_deleted = len(unlisted_keys) == len(keys)
+            for key in keys:
+                if not is_deleted and key not in listed:
                     self._save_record(key, None)
-            elif (number := self._get_batch_number(record)) is not None:
+                elif (self._records[key].deleted_minutes is not None) != is_deleted:
+                    minutes = now_minutes if is_deleted else None
+                    self._save_record(key, replace(self._records[key], deleted_minutes=minutes))
+            if is_deleted and (number := self._get_batch_number(record)) is not None:
                 is_recorded = (
                     record.arrival.source < BatchSource.IMPORT or record.earlier_batch_number is not None
                 )
@@ -320,9 +346,11 @@ class ClipHistory:
         first_number = rescoring.find_first_rescored_number(self._journal)
         label_counts = Counter[int]()
         for count, ((_, number), keys) in enumerate(sorted(deleted, reverse=True)):
-            label_counts[label := self._get_imported_label(self._records[keys[0]])] += 1
+            record = self._records[keys[0]]
+            may_return = abs(now_minutes - (record.deleted_minutes or 0)) < DELETION_GRACE_MINUTES
+            label_counts[label := self._get_imported_label(record)] += 1
             is_voted = label != LabelValue.UNKNOWN and label_counts[label] <= MAX_VOTE_CLIPS_PER_CLASS
-            is_needed = count < MIN_KEPT_CLIP_COUNT or number >= first_number or is_voted
+            is_needed = count < MIN_KEPT_CLIP_COUNT or number >= first_number or is_voted or may_return
             if not is_needed or count >= MAX_KEPT_CLIP_COUNT:
                 for key in keys:
                     self._save_record(key, None)
@@ -331,8 +359,13 @@ class ClipHistory:
         """A row has its first listed file, and the label on which labels.csv agrees for all its files."""
         records = self._records
 
+        def get_time_s(key: int) -> int:
+            """A copy may have a later file time than its recording."""
+            record = records[key]
+            return record.arrival.time_s if record.arrival.source < BatchSource.IMPORT else record.file.time_s
+
         def get_order(key: int) -> tuple[bool, int, str]:
-            return key not in listed, records[key].file.time_s, records[key].file.name
+            return key not in listed, get_time_s(key), records[key].file.name
 
         groups = [sorted(keys, key=get_order) for keys in self._group_keys().values()]
         self._row_keys = sorted(groups, key=lambda keys: get_order(keys[0])[1:])
@@ -341,7 +374,8 @@ class ClipHistory:
         for row, keys in enumerate(self._row_keys):
             files = [listed[key] for key in keys if key in listed]
             labels = {value for _, value in files} - {LabelValue.UNKNOWN}
-            clips.append((records[keys[0]].file, labels.pop() if len(labels) == 1 else LabelValue.UNKNOWN))
+            first = replace(records[keys[0]].file, time_s=get_time_s(keys[0]))
+            clips.append((first, labels.pop() if len(labels) == 1 else LabelValue.UNKNOWN))
             self.listed_rows |= {file.name: row for file, _ in files}
         self.clips = build_clip_set(clips, self._feature_version)
 

@@ -10,6 +10,7 @@ from maskvote.sensor.local_clips import ClipFile
 from maskvote.sensor.stamp_files import is_capture_stamp
 
 MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the same recording.
+MAX_COPY_DURATION_S, MIN_COPIED_SPAN_S = 3 * 3600, 12 * 3600  # of the file times of a directory's copy
 
 
 class RecordingId(NamedTuple):
@@ -25,7 +26,9 @@ class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     `offset_s` is its position in that batch. `migrated_label` applies until a label page covers it.
     `earlier_batch_number` is the batch of this journal that had the clip before its import.
-    The records of a recording's copies and links differ only in `file`.
+    `needs_rescoring`: the file was completed after its batch had been scored.
+    `deleted_minutes` is the journal's counter when a scan first missed all of the recording's files.
+    The records of a recording's copies and links have one `recording_id`.
     """
 
     file: ClipFile
@@ -36,6 +39,8 @@ class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     offset_s: int = 0
     migrated_label: int = 0
     earlier_batch_number: int | None = None
+    needs_rescoring: bool = False
+    deleted_minutes: int | None = None
 
     @property
     def recording_id(self) -> RecordingId:
@@ -64,15 +69,36 @@ def is_same_recording(
         return (held.name, earlier.stamp) == (file.name, stamp) and _is_continued(held, file, is_scan_recent)
     if is_capture_stamp(earlier.stamp) and is_capture_stamp(stamp):
         return earlier.stamp == stamp
+    if stamp and (held.name, earlier.stamp) == (file.name, stamp):  # An import was copied with its stamp.
+        return True
     # Two listed files whose names state different times are two clips, even with one content.
     is_undated = any(item.time_s == item.clip.modification_time_ns // 10**9 for item in (held, file))
     return held.time_s == file.time_s or (held.stamp == file.stamp and (is_undated or not is_earlier_listed))
+
+
+def match_directory_copy(records: dict[int, ClipRecord], files: dict[int, ClipFile]) -> dict[int, int]:
+    """Return the key of the original in `records` for each of the new `files` that a plain `cp -r` has made.
+
+    A stuck recorder also repeats a name and its audio, but it does not rewrite several nights at once.
+    """
+    keys = {_get_content_key(record.file): key for key, record in records.items()}
+    originals = {key: keys[item] for key, file in files.items() if (item := _get_content_key(file)) in keys}
+    old_times_s = [records[key].file.time_s for key in originals.values()]
+    new_times_s = [files[key].time_s for key in originals]
+    old_span_s, new_span_s = (
+        max(item, default=0) - min(item, default=0) for item in (old_times_s, new_times_s)
+    )
+    return originals if new_span_s <= MAX_COPY_DURATION_S and old_span_s >= MIN_COPIED_SPAN_S else {}
 
 
 def is_stamp_stale(earlier: ClipRecord, file: ClipFile, stamp: bytes) -> bool:
     """Whether `stamp` was written for `earlier`, another recording, whose file `file` has replaced."""
     has_other_audio = earlier.file.clip.features != file.clip.features
     return (earlier.file.name, earlier.stamp) == (file.name, stamp) and has_other_audio
+
+
+def _get_content_key(file: ClipFile) -> tuple[str, bytes]:
+    return file.name.rpartition("/")[2], file.clip.features
 
 
 def _is_continued(held: ClipFile, file: ClipFile, is_scan_recent: bool) -> bool:

@@ -21,6 +21,9 @@ from maskvote.sensor.state import BATCH_TABLE, JOURNAL_TABLE, SensorStore, decod
 BATCH_LABEL_TABLE = "batch_labels"
 HOUR_MINUTES, DAY_MINUTES = 60, 1440
 MAX_ENTRY_COUNT = 2**16
+# A clock has kept running since the last run if it shows this much, and has advanced by this much.
+# For the C sensor, which has no kernel ID, these exclude a reset, and a clock that stops without power.
+MIN_RUNNING_CLOCK_S, MIN_CLOCK_ADVANCE_S = 300, 60
 FIRST_STAMP = Stamp(1, 7 * DAY_MINUTES)  # A clip may be stamped before the sensor first starts.
 
 
@@ -33,7 +36,10 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class _JournalRow(msgspec.Struct, array_like=True, gc=False):
-    """The counter was `elapsed_s` at `clock_s` on the `duration_clock`, before a sleep of `sleep_s`."""
+    """The counter was `elapsed_s` at `clock_s` on the `duration_clock`, before a sleep of `sleep_s`.
+
+    Runs with one nonempty `kernel_id` share that clock.
+    """
 
     journal_id: bytes
     boot: int = 0
@@ -41,6 +47,7 @@ class _JournalRow(msgspec.Struct, array_like=True, gc=False):
     clock_s: int = 2**62
     sleep_s: int = 0
     last_scan: Stamp = UNKNOWN_STAMP
+    kernel_id: bytes = b""
 
 
 class _LabelRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -54,10 +61,10 @@ class _LabelRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Journal:
     """`entries` are the latest MAX_ENTRY_COUNT batches, from `first_number` on. Each instance is a boot."""
 
-    __slots__ = ("_labels", "_offset_s", "_row", "_store", "entries", "first_number")
+    __slots__ = ("_kernel_id", "_labels", "_offset_s", "_row", "_store", "entries", "first_number")
 
-    def __init__(self, store: SensorStore) -> None:
-        self._store, first_key = store, _get_key(store, 0)
+    def __init__(self, store: SensorStore, kernel_id: bytes = b"") -> None:
+        self._store, self._kernel_id, first_key = store, kernel_id, _get_key(store, 0)
         row = store.load_row(JOURNAL_TABLE, _JournalRow)
         rows, damaged_keys = scan_intact_rows(
             store.host.store, BATCH_TABLE, first_key, first_key + MAX_BATCH_NUMBER
@@ -172,10 +179,16 @@ class Journal:
             self._save_entry(number, entry)
 
     def _start_boot(self, row: _JournalRow) -> None:
-        """If the clock has advanced, at least that much time has passed, with or without a reset."""
+        """If the clock has advanced, at least that much time has passed, with or without a reset.
+
+        The planned sleep counts only if the clock may have stopped, since a recorder starts runs early.
+        """
         clock_s = self._read_clock_s()
-        self._row, self._offset_s = row, row.elapsed_s + max(row.sleep_s, clock_s - row.clock_s) - clock_s
-        row.boot += 1
+        passed_s, is_same_kernel = clock_s - row.clock_s, row.kernel_id == self._kernel_id != b""
+        if not (is_same_kernel and clock_s >= MIN_RUNNING_CLOCK_S and passed_s >= MIN_CLOCK_ADVANCE_S):
+            passed_s = max(row.sleep_s, passed_s)
+        self._row, self._offset_s = row, row.elapsed_s + passed_s - clock_s
+        row.boot, row.kernel_id = row.boot + 1, self._kernel_id
         self.save_counter(0)
 
     def _read_clock_s(self) -> int:

@@ -9,6 +9,7 @@ from maskvote.protocol import reports
 from maskvote.protocol.reports import (
     THRESHOLD_BIN,
     URGENT_BATCH_COUNT,
+    Batch,
     BatchSource,
     HeldToken,
     Report,
@@ -213,7 +214,10 @@ class Reporter:
         elif (  # The batches may have been rescored while the report was in flight.
             report.batches
             and report.first_number == journal.next_number - len(entries)
-            and all(entry.release == report.release for entry in entries[: len(report.batches)])
+            and all(
+                _is_entry_sent(entry, batch, report.release)
+                for entry, batch in zip(entries, report.batches, strict=False)
+            )
         ):
             cursor.next_number = report.first_number + len(report.batches)
             is_complete = cursor.next_number == journal.next_number
@@ -241,3 +245,9 @@ class Reporter:
 
     def _list_entries(self, first_number: int) -> list[Entry]:
         return self._journal.entries[max(0, first_number - self._journal.first_number) :]
+
+
+def _is_entry_sent(entry: Entry, sent: Batch, release: int) -> bool:
+    """`revision` and `positive_count` are not compared, since the shortest report changes them."""
+    held = replace(entry.batch, revision=sent.revision, positive_count=sent.positive_count)
+    return (entry.release, held) == (release, sent)

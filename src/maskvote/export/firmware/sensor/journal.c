@@ -2,6 +2,9 @@
 
 #define HEADER_RECORD "journal"
 #define BATCHES_RECORD "batches"
+/* A counter that shows this much at a start was not reset, and one that has advanced by this much has not stopped. */
+#define MIN_RUNNING_COUNTER_S 300u
+#define MIN_COUNTER_ADVANCE_S 60u
 
 static uint32_t read_counter_s(const maskvote_journal *journal)
 {
@@ -32,12 +35,15 @@ void maskvote_save_counter(maskvote_journal *journal)
     maskvote_save_planned_sleep(journal, sleep_s - MASKVOTE_MIN(sleep_s, passed_s));
 }
 
-/* If the board's counter has advanced, at least that much time has passed, with or without a reset. */
+/* If the board's counter has advanced, at least that much time has passed, with or without a reset. The planned sleep
+ * counts only if the counter may have stopped, since a board may start early to record. */
 static void start_boot(maskvote_journal *journal)
 {
     const uint32_t counter_s = read_counter_s(journal);
     const uint32_t passed_s = counter_s - MASKVOTE_MIN(counter_s, journal->header.counter_s);
-    journal->offset_s = journal->header.elapsed_s + MASKVOTE_MAX(journal->header.sleep_s, passed_s) - counter_s;
+    const bool has_kept_running = counter_s >= MIN_RUNNING_COUNTER_S && passed_s >= MIN_COUNTER_ADVANCE_S;
+    const uint32_t sleep_s = has_kept_running ? 0 : journal->header.sleep_s;
+    journal->offset_s = journal->header.elapsed_s + MASKVOTE_MAX(sleep_s, passed_s) - counter_s;
     journal->header.boot++;
     maskvote_save_planned_sleep(journal, 0);
 }
