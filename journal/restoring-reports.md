@@ -43,5 +43,5 @@ The clusters ran as processes on 14 cores that other jobs kept busy, at a load a
 At a million sensors, a second backup had exactly the rows of the first, and all nodes listed the 2,000 leaks within 2 s of the command's end. That backup took 97 s, since it waited for the copy to the third node.
 The queues had no report after the backup's cursors, so this measures no replay. A backup of 0.4.0 has no cursors, and its restore reads the whole queues after step 4.
 
-Validation took about 190 s of the 400. It needs about 0.3 ms of processor time per record, in eight workers of low priority, which the other jobs starved. The rest is bound by the three event loops,
-which used 152, 77 and 75 s of processor time in all. The goal of 5 minutes thus needs idle cores, and was not measured on any.
+By the command's progress lines, validation took about 160 s, the merge 125 s and the rest of the copy 90 s. Validation needs about 0.3 ms of processor time per record, in eight workers of low priority.
+The rest is bound by the three event loops, which used 152, 77 and 75 s of processor time in all. The goal of 5 minutes was missed on these cores, and no idle ones were measured.
