@@ -116,7 +116,7 @@ def test_a_withheld_version_shows_its_reason_and_the_deployed_accuracy(relay, pa
     assert "Sensors keep release 20" in page.inner_text("#findings")
     assert read_figures(page, "progress")["Release's accuracy"] == "85.0%"
     assert [row[-2:] for row in read_table(page, "versions")[:2]] == [
-        ["90.0%", f"withheld: {reason}"],
+        ["90.0%", f"not deployed: {reason}"],
         ["89.5%", "training only"],
     ]
     patched_html = page.inner_html("main").replace("\n", "")

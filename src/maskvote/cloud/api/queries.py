@@ -12,7 +12,7 @@ from maskvote.cloud.api import views
 from maskvote.cloud.api.streaming import iterate_in_slices
 from maskvote.cloud.commands.apply import get_operations
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
-from maskvote.cloud.rounds.releaser import APPROVAL_NOTE
+from maskvote.cloud.rounds.releaser import APPROVAL_NOTE, STAGED_NOTE
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.version_archive import iterate_archived_versions
 from maskvote.consensus.storage import DamagedEntryError
@@ -76,6 +76,7 @@ async def list_versions(
     """Return the latest `limit` selected versions, oldest first."""
     rows: list[views.VersionRow] = []
     retained_numbers: set[int] = set()
+    staged_numbers: set[int] = set()
     deployments: dict[int, EntryRecord] = {}
     verdicts: dict[int, GateRecord] = {}
     pending, successor = {job.version_number for job in state.release_jobs}, None
@@ -83,13 +84,16 @@ async def list_versions(
     async for record in scan_records(state):  # A release is recorded with or after its version.
         if record.release is not None:
             deployments[record.release.number] = record
+        if record.staged_release is not None:
+            staged_numbers.add(record.staged_release.number)
         if record.gate is not None:
             verdicts[record.gate.version_number] = record.gate
         if (version := record.version) is not None:
             deployment, verdict = deployments.pop(version.number, None), verdicts.pop(version.number, None)
             row = _describe_version(record, version, deployment, verdict)
             if unapproved is None or unapproved.release.number != row.version:
-                row = replace(row, note=row.note.replace(APPROVAL_NOTE, SUPERSEDED_NOTE))
+                outcome = STAGED_NOTE if row.version in staged_numbers else SUPERSEDED_NOTE
+                row = replace(row, note=row.note.replace(APPROVAL_NOTE, outcome))
             if record.is_release_due or row.source in RELEASING_COMMANDS:
                 if not (deployment or verdict):
                     row = replace(

@@ -52,7 +52,7 @@ class Trigger(NamedTuple):
 
 
 def get_schedule_start(state: ClusterState) -> ScheduleStart:
-    """Until a command has stored it, the first release or the genesis stands in."""
+    """Until a command has stored it, the first release, the first candidate or the genesis stands in."""
 
     def read_stored_start() -> ScheduleStart:
         """A command has only the leader's own clock, and its entry has the cluster's time."""
@@ -63,10 +63,16 @@ def get_schedule_start(state: ClusterState) -> ScheduleStart:
     if state.log.has_part(SCHEDULE_START_PART):
         return state.compute_cached("schedule_start", [SCHEDULE_START_PART], read_stored_start)
     return state.compute_cached(
-        "first_schedule_start",
-        ["releases"],
-        lambda: _read_start(state, min(state.releases.entry_indexes.values(), default=0)),
+        "first_schedule_start", ["releases"], lambda: _read_start(state, _find_first_release_entry(state))
     )
+
+
+def _find_first_release_entry(state: ClusterState) -> int:
+    """A first release that is withheld, or awaits approval, has trained on the earlier labels too."""
+    if state.releases.entry_indexes or not (state.releases.note or state.releases.unapproved):
+        return min(state.releases.entry_indexes.values(), default=0)
+    records = ((index, state.log.get_intact_record(index)) for index in state.log.list_indexes())
+    return next((index for index, data in records if data is not None and decode_record(data).gate), 0)
 
 
 def build_start_parts(state: ClusterState, command: commands.Command, now_s: float) -> dict[str, object]:
