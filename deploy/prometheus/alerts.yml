@@ -89,16 +89,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Delete fleet.secret from {{ $labels.instance }}, and restart it."}
       - alert: MaskvoteLeakAlarm
-        expr: max(maskvote_new_leaks) > 0
+        # The count is a label, so that a further leak opens another alert while the first still fires.
+        expr: count_values("leak_count", max(maskvote_new_leaks) > 0)
         labels: {severity: ticket}
-        annotations: {summary: "{{ $value }} new leaks or failed repairs await a dispatcher; run `maskvote alarms`."}
+        annotations: {summary: "{{ $labels.leak_count }} new leaks or failed repairs await a dispatcher; run `maskvote alarms`."}
       - alert: MaskvoteDrift
         expr: max(maskvote_drift_alerts) > 0
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "The release no longer fits what the sensors hear; run `maskvote evaluate`."}
       - alert: MaskvoteSilentSensors
-        expr: min(maskvote_silent_sensors) > 0
+        # A large fleet always has some.
+        expr: min(maskvote_silent_sensors) > 0.01 * max(maskvote_active_sensors)
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} sensors are silent; run `maskvote alarms`."}

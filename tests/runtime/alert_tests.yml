@@ -29,3 +29,18 @@ tests:
         eval_time: 190m
         exp_samples:
           - {labels: '{alertname="MaskvoteFleetSecretOnCloudNode"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'maskvote_new_leaks{instance="a"}', values: 1x80 2x80}
+      - {series: 'maskvote_active_sensors{instance="a"}', values: 200000x160}
+      - {series: 'maskvote_silent_sensors{instance="a"}', values: 50x80 3000x80}
+    promql_expr_test:
+      - expr: count by (alertname, leak_count) (ALERTS{alertstate="firing", alertname=~".*(Leak|Silent).*"})
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="MaskvoteLeakAlarm", leak_count="1"}', value: 1}
+      - expr: count by (alertname, leak_count) (ALERTS{alertstate="firing", alertname=~".*(Leak|Silent).*"})
+        eval_time: 150m
+        exp_samples:
+          - {labels: '{alertname="MaskvoteLeakAlarm", leak_count="2"}', value: 1}
+          - {labels: '{alertname="MaskvoteSilentSensors"}', value: 1}
