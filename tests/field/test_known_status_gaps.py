@@ -1,0 +1,51 @@
+"""Faults that `status` omits, and a silence that is none (known-issues.md)."""
+
+import datetime
+
+import pytest
+
+from maskvote.cloud.api.status import build_status
+from maskvote.protocol.sensor_messages import FetchRequest
+from maskvote.provisioning import authority
+from tests.field.alarm_harness import AlarmCluster
+from tests.provisioning.running_cluster import RunningCluster, run_cli, wait_until
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
+
+
+@known_issue
+def test_a_sensor_of_0_3_0_that_makes_contact_is_not_silent():
+    cluster = AlarmCluster()
+    for day in range(1, 6):
+        cluster.set_time(day)
+        cluster.get_relay(0).handle_fetch(0, FetchRequest(0))  # Such a sensor sends no report.
+        cluster.scheduler.run_for(12)
+    assert cluster.get_alarm(0) is None
+
+
+@known_issue
+def test_status_names_gateways_that_cannot_reach_their_partners():
+    cluster = AlarmCluster()
+    names = [gateway.name for gateway in cluster.gateways]
+    cluster.backhaul.block_links([(first, second) for first in names for second in names if first != second])
+    cluster.scheduler.run_for(120)
+    assert "gateway-0" in build_status(cluster.leader).reason
+
+
+@known_issue
+def test_status_names_a_cloud_node_whose_certificate_has_expired(tmp_path, monkeypatch):
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        with monkeypatch.context() as patch:
+            patch.setattr(authority, "CERTIFICATE_VALIDITY_DAYS", -1)
+            patch.setattr(authority, "CLOCK_SKEW", datetime.timedelta(days=9))
+            run_cli(
+                "renew", cluster.directory / "nodes/cloud-0", "--authority", cluster.directory / "authority"
+            )
+        cluster.kill_nodes("cloud-0")
+        cluster.start_node("cloud-0")
+
+        def read_status():
+            status = cluster.client.get_status()
+            return status if all(row.state in ("up", "leader") for row in status.clouds) else None
+
+        assert "expired" in wait_until(read_status, "the return of cloud-0").reason
