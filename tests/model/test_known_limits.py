@@ -84,15 +84,17 @@ def scored_nights(fleet):
 
 
 def test_release_removes_most_of_a_backdoor_with_a_noise_trigger(fleet):
-    """A guard against regressions. The release loses 6 points, its version 38."""
+    """A guard against regressions. The release loses 2 to 6 points, and its version 38."""
     honest_recall, poisoned_recall = fleet.measure_backdoor("ten_bands", True, "recall")
     assert poisoned_recall >= honest_recall - 14
 
 
 @known_issue
 def test_backdoor_with_a_noise_trigger_hides_no_leaks(fleet):
-    honest_recall, poisoned_recall = fleet.measure_backdoor("ten_bands", True, "recall")
-    assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
+    """A single trigger can pass by chance, so the limit must hold for each of three."""
+    for trigger in ("ten_bands", "band_noise", "weak_ten_bands"):
+        honest_recall, poisoned_recall = fleet.measure_backdoor(trigger, True, "recall")
+        assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
 
 
 @known_issue
