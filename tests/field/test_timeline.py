@@ -163,3 +163,11 @@ def test_timely_reports_keep_their_arrivals_if_sleeps_end_early(token_count):
     arrivals = list(zip(stamps, times_s, strict=True))
     timeline = Timeline(arrivals[:token_count], arrivals, times_s[-1])
     assert [timeline.date_stamp(stamp)[1] for stamp in stamps] == times_s
+
+
+@pytest.mark.parametrize(("boot", "expected_s"), [(3, DAY_S), (2, 2 * DAY_S)], ids=["own_boot", "same_boot"])
+def test_a_lying_gateway_backdates_a_report_no_further_than_the_other_gateway_allows(boot, expected_s):
+    stamps = [Stamp(1, 0), Stamp(2, 1440), Stamp(boot, 1441), Stamp(4, 2880)]
+    times_s = [ORIGIN_S + DAY_S * day for day in (1, 2, 2, 3)]
+    timeline = Timeline([], list(zip(stamps, times_s, strict=True)), times_s[-1], {stamps[1]: 60})
+    assert timeline.date_stamp(stamps[1])[1] == pytest.approx(ORIGIN_S + expected_s, abs=180)

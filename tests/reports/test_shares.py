@@ -98,3 +98,22 @@ def test_a_congested_gateway_refuses_only_sensors_beyond_their_share():
     assert cluster.submit_report(create_report(0), sensor=2) is not None
     cluster.wait_for_numbers(range(150), timeout_s=60)
     assert cluster.submit_report(create_report(150)) is not None
+
+
+def test_a_report_whose_merge_fails_stays_deferred_and_delays_no_other_sensor(monkeypatch):
+    monkeypatch.setattr(record_store, "RETRY_DELAY_S", 5)
+    cluster, add_report = ReportCluster(), Record.add_report
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            Record,
+            "add_report",
+            lambda self, report, *rest: add_report(self, report, *rest) or 1 / report.first_number,
+        )
+        cluster.submit_report(create_report(0))
+        cluster.submit_report(create_report(1), sensor=2)
+        cluster.wait_for_numbers([1], sensor=2, timeout_s=1)
+        cluster.scheduler.run_for(8)
+        assert [cloud.host.row_errors.list_sensors() for cloud in cluster.clouds] == [[0]] * 3
+    cluster.gateways[0].kill()
+    cluster.wait_for_numbers([0])
+    assert not any(cloud.host.row_errors.failures for cloud in cluster.clouds)

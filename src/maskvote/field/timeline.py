@@ -1,11 +1,12 @@
 """Converts the stamps of one journal to the cloud's time (journal/alarms-in-the-cloud.md).
 
 Bounds use only anchors, the order of boots, and durations within one boot. A gateway that delays reports or
-serves old tokens can only widen them. Estimates also use the planned sleeps between boots.
+serves old tokens can only widen them. Estimates also use the gateways' times of receipt, and without those
+the planned sleeps between boots.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from maskvote.protocol.reports import Stamp
@@ -44,27 +45,50 @@ def _get_min_duration_s(start: Stamp, end: Stamp) -> int:
 class Timeline:
     """A stamp of `tokens` is no earlier than its time, and one of `arrivals` no later. Both are sorted.
 
-    No stamp is later than `now_s`.
+    No stamp is later than `now_s`. `receipt_times_s` has the arrivals that a gateway says it has delayed.
     """
 
-    def __init__(self, tokens: Sequence[Anchor], arrivals: Sequence[Anchor], now_s: int) -> None:
+    def __init__(
+        self,
+        tokens: Sequence[Anchor],
+        arrivals: Sequence[Anchor],
+        now_s: int,
+        receipt_times_s: Mapping[Stamp, int] = {},
+    ) -> None:
         self._now_s = now_s
         self._token_stamps, self._earliest_s = [stamp for stamp, _ in tokens], [time for _, time in tokens]
         self._stamps, self._latest_s = [stamp for stamp, _ in arrivals], [time for _, time in arrivals]
         for index in range(1, len(tokens)):
             duration_s = _get_min_duration_s(*self._token_stamps[index - 1 : index + 1])
             self._earliest_s[index] = max(self._earliest_s[index], self._earliest_s[index - 1] + duration_s)
-        self._estimates_s = self._latest_s.copy()
+        self._estimates_s = [min(time_s, receipt_times_s.get(stamp, time_s)) for stamp, time_s in arrivals]
         for index in reversed(range(len(arrivals) - 1)):
             stamp, next_stamp = self._stamps[index : index + 2]
             latest_s = self._latest_s[index + 1] - _get_min_duration_s(stamp, next_stamp)
             self._estimates_s[index] = self._latest_s[index] = min(self._latest_s[index], latest_s)
+            if stamp in receipt_times_s:
+                self._estimates_s[index] = min(receipt_times_s[stamp], self._latest_s[index])
+                continue
             planned_s = self._estimates_s[index + 1] - _get_duration_s(stamp, next_stamp)
             is_burst = arrivals[index + 1][1] - arrivals[index][1] <= MAX_BURST_INTERVAL_S
             is_late = planned_s + MAX_SLEEP_ERROR_S < self._latest_s[index]
             if is_burst or (is_late and self._are_sleeps_planned(next_stamp, arrivals[index + 1][1])):
                 planned_s = max(planned_s, self._get_earliest_s(stamp))
                 self._estimates_s[index] = min(planned_s, self._latest_s[index])
+        if receipt_times_s:
+            self._limit_receipt_times(receipt_times_s)
+
+    def _limit_receipt_times(self, receipt_times_s: Mapping[Stamp, int]) -> None:
+        """A lying gateway can backdate a report only as far as the other gateway's nearest reports allow."""
+        stamps, estimates_s = self._stamps, self._estimates_s
+        earlier = [(index, index - 1) for index in range(1, len(stamps))]
+        later = [
+            (other, index) for index, other in reversed(earlier) if stamps[index].boot == stamps[other].boot
+        ]
+        for index, other in later + earlier:
+            if stamps[index] in receipt_times_s:
+                min_s = estimates_s[other] + _get_min_duration_s(stamps[other], stamps[index]) - MINUTE_S
+                estimates_s[index] = min(max(estimates_s[index], min_s), self._latest_s[index])
 
     def date_stamp(self, stamp: Stamp) -> tuple[int, int, int]:
         """Return the earliest, the estimated and the latest time of `stamp`."""

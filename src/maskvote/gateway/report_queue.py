@@ -2,14 +2,22 @@
 
 from array import array
 from bisect import bisect_left
+from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from maskvote.gateway.receipt_clock import ClockState, ReceiptClock
 from maskvote.gateway.report_shares import ReportShares
 from maskvote.protocol.label_pages import compute_batch_checksum
-from maskvote.protocol.report_backhaul import MAX_UPLOAD_REPORT_COUNT, ForwardedReport, QueueCursor
+from maskvote.protocol.report_backhaul import (
+    MAX_UPLOAD_REPORT_COUNT,
+    ForwardedReport,
+    QueueCursor,
+    limit_time_s,
+)
 from maskvote.protocol.reports import URGENT_BATCH_COUNT, Receipt, Report, decode_report, is_suspect
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
@@ -21,9 +29,11 @@ RETENTION_S = 16 * 86400
 MAX_SENSOR_REPORT_COUNT = 512  # 16 days of a sensor that reports at each of 32 daily wakes
 MAX_BOOT_COUNT, BOOT_ID_SIZE_BYTES = 32, 8
 SCAN_KEY_COUNT = 1024
-HEADER_KEY, STORED_SEQUENCES_KEY = 0, 1  # in HEADER_TABLE
+HEADER_KEY, STORED_SEQUENCES_KEY, CLOCK_KEY = range(3)  # in HEADER_TABLE
 SEQUENCE_WRITE_DELAY_S = 1.0
 SUSPECT_BIT_COUNT = 2 * URGENT_BATCH_COUNT  # so that the quiet batches which end an alarm are urgent too
+
+RowT = TypeVar("RowT")
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):
@@ -52,6 +62,15 @@ class _Row(msgspec.Struct, frozen=True, array_like=True):
 
 
 _decode_row = msgspec.msgpack.Decoder(_Row).decode
+
+
+def _decode_header_row(rows: dict[int, bytes], key: int, row_type: type[RowT]) -> RowT:
+    return msgspec.msgpack.decode(rows[key], type=row_type) if key in rows else row_type()
+
+
+def _is_repetition(held: ForwardedReport, other: ForwardedReport) -> bool:
+    is_same_key = held.key_generation == other.key_generation
+    return is_same_key and held.held_release == other.held_release and held.data == other.data
 
 
 def _compute_checksums(report: Report) -> list[bytes]:
@@ -132,20 +151,19 @@ class ReportQueue:
         for table in (REPORT_TABLE, HEADER_TABLE):
             migrate_table(host.store, table)
         headers = dict(scan_intact_rows(host.store, HEADER_TABLE)[0])
-        header = (
-            msgspec.msgpack.decode(headers[HEADER_KEY], type=_Header) if HEADER_KEY in headers else _Header()
-        )
+        header = _decode_header_row(headers, HEADER_KEY, _Header)
         self._first_sequence = header.first_sequence
         self.end_sequence = max([header.first_sequence, *(boot.sequence for boot in header.boots)])
         self._sensors: dict[int, _SensorState] = {}
-        self._stored_sequences: dict[str, int] = {}  # by cloud node: it has all earlier reports
-        if STORED_SEQUENCES_KEY in headers:
-            self._stored_sequences = msgspec.msgpack.decode(
-                headers[STORED_SEQUENCES_KEY], type=dict[str, int]
-            )
-        self._is_write_scheduled = self._has_cloud_time = False
+        # By cloud node: it has all earlier reports.
+        self._stored_sequences = _decode_header_row(headers, STORED_SEQUENCES_KEY, dict[str, int])
+        self._is_write_scheduled = False
+        self._conflicting_journals: dict[int, bytes] = {}  # by sensor, as a cloud node has found
         self.shares = ReportShares(host.clock)
         self._load_rows()
+        self._clock = ReceiptClock(
+            host, _decode_header_row(headers, CLOCK_KEY, ClockState), self.end_sequence
+        )
         self.boot_id = host.get_random_bytes(BOOT_ID_SIZE_BYTES)
         self._boots = [*header.boots, QueueCursor(self.boot_id, self.end_sequence)][-MAX_BOOT_COUNT:]
         self.write_header()
@@ -183,7 +201,7 @@ class ReportQueue:
         """
         state = self._sensors.setdefault(forwarded.sensor, _SensorState())
         row = _Row(
-            replace(forwarded, received_s=now_s if self._has_cloud_time else 0),
+            replace(forwarded, received_s=self._clock.get_time_s()),
             now_s,
             report.journal_id,
             report.first_number,
@@ -195,8 +213,9 @@ class ReportQueue:
         value = _encode_row(row)
         # A conflicting report is stored too, since the sensor may doubt the receipt.
         is_conflict = self._is_conflict(state, report, row.checksums)
+        is_conflict |= self._conflicting_journals.get(forwarded.sensor) == report.journal_id
         latest = self._read_rows(state.sequences[-1], state.sequences[-1] + 1) if state.sequences else []
-        if not latest or replace(latest[0][1].report, received_s=0) != forwarded:
+        if not (latest and _is_repetition(latest[0][1].report, forwarded)):
             if self.shares.is_refused(forwarded.sensor):
                 return None
             if len(state.sequences) >= MAX_SENSOR_REPORT_COUNT:
@@ -233,7 +252,7 @@ class ReportQueue:
         for sequence, row in self._read_rows(start, stop):
             if size_bytes <= 0:
                 return reports, sequence
-            reports.append(row.report)
+            reports.append(self._build_forwarded_report(sequence, row))
             size_bytes -= len(row.report.data)
         return reports, stop
 
@@ -247,20 +266,40 @@ class ReportQueue:
             if size_bytes <= 0 or len(reports) == max_count:
                 return reports, sequence
             for _, row in self._read_rows(sequence, sequence + 1):
-                reports.append(row.report)
+                reports.append(self._build_forwarded_report(sequence, row))
                 size_bytes -= len(row.report.data)
         return reports, self.end_sequence
+
+    def add_arrival_proofs(self, arrival_s: int, proofs: Mapping[int, bytes]) -> None:
+        """Keep each report's first proof, so that a cloud node which has lost it dates it as before."""
+        for sequence, proof in proofs.items():
+            for _, row in self._read_rows(sequence, sequence + 1):
+                if not row.report.arrival_proof:
+                    report = replace(row.report, arrival_s=arrival_s, arrival_proof=proof)
+                    self._store.put(
+                        REPORT_TABLE, sequence, msgspec.msgpack.encode(replace(row, report=report))
+                    )
+
+    def add_conflict(self, sensor: int, journal_id: bytes) -> None:
+        """The receipts of that journal then name a conflict. The cloud repeats this with each report."""
+        self._conflicting_journals[sensor] = journal_id
 
     def delete_expired_reports(self, now_s: int) -> None:
         """Delete the oldest reports that two cloud nodes have, and that are RETENTION_S old.
 
-        `now_s` is from a cloud node's token, which has also set the clock of later `add_report` calls.
+        `now_s` is the time of a cloud node's token, which also sets the clock of the receipts.
         """
-        self._has_cloud_time = True
         start = self._first_sequence
+        if self._clock.set_time(now_s, start, self.end_sequence):
+            self.write_header()
         stop = min(start + SCAN_KEY_COUNT, self._get_stored_sequence(2))
         for sequence, row in self._read_rows(start, stop):
-            if abs(now_s - row.received_s) < RETENTION_S:
+            times_s = [row.received_s, row.report.received_s or row.received_s]
+            if correction := self._clock.find_correction(sequence):
+                times_s = [
+                    correction.token_s if correction.step_s is None else row.received_s + correction.step_s
+                ]
+            if any(abs(now_s - time_s) < RETENTION_S for time_s in times_s):
                 stop = sequence
                 break
             self._delete_row(sequence, row.report.sensor)
@@ -279,12 +318,19 @@ class ReportQueue:
     def write_header(self) -> None:
         header = _Header(self._first_sequence, self._boots)
         self._store.put(HEADER_TABLE, HEADER_KEY, msgspec.msgpack.encode(header))
+        self._store.put(HEADER_TABLE, CLOCK_KEY, msgspec.msgpack.encode(self._clock.state))
         self._write_stored_sequences()
 
     def _write_stored_sequences(self) -> None:
         self._store.put(HEADER_TABLE, STORED_SEQUENCES_KEY, msgspec.msgpack.encode(self._stored_sequences))
         self._is_write_scheduled = False
         self._host.call_after_sync(lambda: None)
+
+    def _build_forwarded_report(self, sequence: int, row: _Row) -> ForwardedReport:
+        received_s = row.report.received_s
+        if not received_s and (correction := self._clock.find_correction(sequence)):
+            received_s = 0 if correction.step_s is None else limit_time_s(row.received_s + correction.step_s)
+        return replace(row.report, received_s=received_s, sequence=sequence)
 
     def _is_conflict(self, state: _SensorState, report: Report, checksums: list[bytes]) -> bool:
         """Whether the sensor has continued its journal from an old disk, and so reuses boots or numbers.

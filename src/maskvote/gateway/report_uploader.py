@@ -16,6 +16,7 @@ from maskvote.protocol.report_backhaul import (
     MAX_UPLOAD_CONTACT_COUNT,
     MAX_UPLOAD_REPORT_COUNT,
     ForwardedReport,
+    JournalConflict,
     LabelledSensors,
     PausedSensors,
     QueueCursor,
@@ -106,6 +107,8 @@ class ReportUploader:
         match message:
             case UploadRequest():
                 self._handle_request(message)
+            case JournalConflict():
+                self._queue.add_conflict(message.sensor, message.journal_id)
             case _ if message.attempt != self._attempt:
                 pass
             case UploadReceipt():
@@ -144,6 +147,7 @@ class ReportUploader:
         # A busy cloud node is no slow line: it serves the gateways in turn, and needs no pause.
         round_trip_s = max(0.0, self._host.clock.get_time_s() - lane.sent_s - receipt.queued_s)
         lane.sent_s = None
+        self._queue.add_arrival_proofs(receipt.arrival_s, receipt.arrival_proofs)
         if lane.sent_bytes >= SLOW_UPLOAD_SIZE_BYTES:
             self._is_slow = round_trip_s >= SLOW_ROUND_TRIP_S
         if not receipt.is_urgent:

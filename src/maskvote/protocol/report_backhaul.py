@@ -13,6 +13,7 @@ from maskvote.protocol.reports import TOKEN_SIZE_BYTES
 MAX_UPLOAD_REPORT_COUNT, MAX_UPLOAD_CONTACT_COUNT = 32, 512
 MAX_REPORT_SIZE_BYTES = 4096
 STATUS_SIZE_BYTES = 52
+ARRIVAL_PROOF_SIZE_BYTES = 8
 MAX_TIME_S = 2**32 - 61  # so that a time that is rounded up to a minute has 32 bits
 MAX_CLOCK_DIFFERENCE_S = 60  # of two clocks that agree
 
@@ -24,6 +25,7 @@ _Uint16 = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
 _Uint32 = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 _Sequence = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
 _Identifier = Annotated[bytes, msgspec.Meta(max_length=32)]
+_Proof = Annotated[bytes, msgspec.Meta(max_length=ARRIVAL_PROOF_SIZE_BYTES)]
 _Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_SIZE_BYTES, max_length=NONCE_SIZE_BYTES)]
 
 
@@ -67,7 +69,8 @@ class QueueCursor(_Message, frozen=True):
 class ForwardedReport(_Message, frozen=True):
     """A report as its sensor sent it. With `is_migrated`, `data` is an encoded MigratedState instead.
 
-    `received_s` is the gateway's time of its receipt, or 0 if the cloud had yet to set that gateway's clock.
+    `received_s` is the gateway's time of its receipt, or 0 if that is unknown, and `sequence` its position in
+    the gateway's queue. A cloud node has issued `arrival_proof`, if any, when the report came at `arrival_s`.
     """
 
     sensor: _Uint32
@@ -76,6 +79,9 @@ class ForwardedReport(_Message, frozen=True):
     data: Annotated[bytes, msgspec.Meta(max_length=MAX_REPORT_SIZE_BYTES)]
     is_migrated: bool = False
     received_s: _Uint32 = 0
+    sequence: _Sequence = 0
+    arrival_s: _Uint32 = 0
+    arrival_proof: _Proof = b""
 
 
 class MigratedState(_Message, frozen=True):
@@ -118,12 +124,17 @@ class ReportUpload(_Message, frozen=True, tag=105):
 
 class UploadReceipt(_Message, frozen=True, tag=106):
     """Asks for the next upload. With `is_stored`, the cloud node has synced all of this attempt's reports,
-    except those that it refuses for good. The upload has spent `queued_s` in that node."""
+    except those that it refuses for good. The upload has spent `queued_s` in that node.
+
+    `arrival_proofs` are by sequence number, for the reports that lacked one, and prove `arrival_s`.
+    """
 
     attempt: int
     is_stored: bool
     queued_s: Annotated[float, msgspec.Meta(ge=0, le=2**32)] = 0.0
     is_urgent: bool = False
+    arrival_s: _Uint32 = 0
+    arrival_proofs: dict[_Sequence, _Proof] = {}
 
 
 class LabelledSensors(_Message, frozen=True, tag=114):
@@ -138,6 +149,13 @@ class PausedSensors(_Message, frozen=True, tag=115):
 
     attempt: int
     sensors: list[_Uint32]
+
+
+class JournalConflict(_Message, frozen=True, tag=116):
+    """The cloud's record shows that the sensor has continued this journal from an old disk."""
+
+    sensor: _Uint32
+    journal_id: _Identifier
 
 
 class SensorPages(_Message, frozen=True):
@@ -241,7 +259,7 @@ class ClockProof(_Message, frozen=True, tag=113):
 ReplicationMessage = BucketDigests | DigestReceipt | BucketRequest | BucketRows
 CatchUpMessage = CopyStatus | PassRequest | PassMarker
 CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage | CatchUpMessage
-UploadMessage = UploadRequest | UploadReceipt | LabelledSensors | PausedSensors
+UploadMessage = UploadRequest | UploadReceipt | LabelledSensors | PausedSensors | JournalConflict
 GatewayReportRequest = ClockRequest | TimeToken | UploadMessage | LabelPages | ClockProof
 GatewayReportReply = ClockReply | ReportUpload | LabelPagesReceipt | ClockProofRequest
 

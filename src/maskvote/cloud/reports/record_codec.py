@@ -21,9 +21,10 @@ Table = NDArray[np.uint32]
 # Each table of facts starts with an index into the origins, and ends with a Unix minute. IS_UNCONFIRMED says
 # that no second clock had confirmed that minute; it precedes TIME, so that a confirmed one sorts first.
 ORIGIN, IS_UNCONFIRMED, TIME = 0, -2, -1
-# The other columns of an anchor, which is a report's arrival or a token
-BOOT, MINUTES = 1, 2
-ANCHOR_KEY_LENGTH, ANCHOR_COLUMN_COUNT = 3, 5
+# The other columns of an anchor, which is a report's arrival or a token. DELAY is the number of minutes for
+# which the gateways say that they have held the report, and 0 for a token.
+BOOT, MINUTES, DELAY = 1, 2, 3
+ANCHOR_KEY_LENGTH, ANCHOR_COLUMN_COUNT = 3, 6
 # The other columns of a batch. Four outcomes follow FLAGS, and TIME is its first arrival.
 NUMBER, SOURCE, START_BOOT, START_MINUTES, END_BOOT, END_MINUTES, CLIP_COUNT = range(1, 8)
 DECLARED_START_S, DECLARED_END_S, CLOCK_MINUTES = range(8, 11)
@@ -41,6 +42,11 @@ _ORIGIN = struct.Struct(f"<{JOURNAL_ID_SIZE_BYTES}sH?I")  # an Origin and its ra
 _VALUE_TYPE = np.dtype("<i4")  # Arithmetic on it wraps.
 _BIT_VALUES = np.array([1 << bit for bit in range(8)], np.uint8)
 
+# By column count. IS_UNCONFIRMED and DELAY are in the extension.
+_STORED_COLUMNS = {
+    ANCHOR_COLUMN_COUNT: np.array([*range(ANCHOR_KEY_LENGTH), TIME]),
+    BATCH_COLUMN_COUNT: np.array([*range(BATCH_COLUMN_COUNT + IS_UNCONFIRMED), TIME]),
+}
 # (column, base column): a column is stored less one that predicts it.
 _Predictors = Sequence[tuple[int, int]]
 _PREVIOUS_PREDICTORS = (
@@ -130,6 +136,8 @@ def encode_tables(tables: RecordTables) -> bytes:
     flags = np.concatenate([tables.batches[:, IS_UNCONFIRMED], tables.arrivals[:, IS_UNCONFIRMED]])
     extension = b"".join(activity.received_s.to_bytes(4, "little") for activity in tables.origins.values())
     extension += np.packbits(flags).tobytes()
+    if (delays := tables.arrivals[:, DELAY, None]).any():
+        extension += _pack_table(delays.astype(_VALUE_TYPE), ())
     has_extension = any(extension)
     if len(tables.previous) or has_extension:
         parts += [_COUNT.pack(len(tables.previous)), _pack_facts(tables.previous, _PREVIOUS_PREDICTORS)]
@@ -171,9 +179,13 @@ def _decode_content(data: bytes) -> RecordTables:
         previous, offset = _unpack_facts(data, offset, count, BATCH_COLUMN_COUNT, _PREVIOUS_PREDICTORS)
     if offset < len(data):
         times_s = struct.unpack_from(f"<{origin_count}I", data, offset)
-        if any(packed := data[offset + 4 * origin_count :]):
-            flags = np.unpackbits(np.frombuffer(packed, np.uint8), count=batch_count + arrival_count)
+        offset, flag_count = offset + 4 * origin_count, batch_count + arrival_count
+        if any(packed := data[offset : (offset := offset + (flag_count + 7) // 8)]):
+            flags = np.unpackbits(np.frombuffer(packed, np.uint8), count=flag_count)
             batches[:, IS_UNCONFIRMED], arrivals[:, IS_UNCONFIRMED] = np.split(flags, [batch_count])
+    if offset < len(data):
+        delays = _unpack_table(data, offset, arrival_count, 1, ())[0][:, 0]
+        arrivals[:, DELAY] = np.minimum(delays, arrivals[:, TIME])
     origins = {
         Origin(*fields): Activity(time_s, rank)
         for (*fields, rank), time_s in zip(origin_rows, times_s, strict=True)
@@ -189,18 +201,15 @@ def _decode_content(data: bytes) -> RecordTables:
 
 
 def _pack_facts(rows: Table, predictors: _Predictors) -> bytes:
-    """IS_UNCONFIRMED is in the extension instead."""
-    table = rows[:, :TIME].astype(_VALUE_TYPE)
-    table[:, TIME] = rows[:, TIME]
-    return _pack_table(table, predictors)
+    return _pack_table(rows.take(_STORED_COLUMNS[rows.shape[1]], axis=1).astype(_VALUE_TYPE), predictors)
 
 
 def _unpack_facts(
     data: bytes, offset: int, row_count: int, column_count: int, predictors: _Predictors
 ) -> tuple[Table, int]:
-    stored, offset = _unpack_table(data, offset, row_count, column_count - 1, predictors)
+    stored, offset = _unpack_table(data, offset, row_count, len(_STORED_COLUMNS[column_count]), predictors)
     rows = np.zeros((row_count, column_count), np.uint32)
-    rows[:, :IS_UNCONFIRMED], rows[:, TIME] = stored[:, :TIME], stored[:, TIME]
+    rows[:, : stored.shape[1] - 1], rows[:, TIME] = stored[:, :TIME], stored[:, TIME]
     return rows, offset
 
 

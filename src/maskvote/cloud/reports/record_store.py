@@ -7,7 +7,7 @@ keeps the deterministic simulation repeatable.
 
 import heapq
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -24,7 +24,7 @@ from maskvote.cloud.reports.records import (
 from maskvote.cloud.reports.replicated_table import ReplicatedTable
 from maskvote.errors import DamagedRowError
 from maskvote.protocol.report_backhaul import compute_report_weight
-from maskvote.protocol.reports import Report
+from maskvote.protocol.reports import Report, is_suspect
 from maskvote.runtime.host import Host, Timer
 from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.scrubbing import record_damage
@@ -39,8 +39,12 @@ BURST_S = 10.0  # A sensor with a small record may use its share of this time in
 # At PAUSE_WEIGHT, the gateways leave a sensor's reports with the sensor. MAX_WEIGHT forces the merge, since
 # they may hold more already, or lie; the reports' own size then exceeds that of any record.
 PAUSE_WEIGHT, MAX_WEIGHT = 4096, 8192
+RETRY_DELAY_S = 600.0  # after a merge that has raised an exception
+MAX_NEW_AGE_S = 600  # of a report at its arrival, by its gateway
 LOADED_KEY_COUNT = 1024
 TIMER_TOLERANCE_S = 0.001  # by which a timer may fire early
+
+_Report = tuple[AdmittedReport, Report | None]  # The second saves decoding the first again.
 
 
 class _DeferredRow(msgspec.Struct, frozen=True, array_like=True):
@@ -63,13 +67,17 @@ class _Backlog:
 class RecordTable(ReplicatedTable):
     """Invariant: an admitted report is in its sensor's record, or in that sensor's row of DEFERRED_TABLE.
 
-    `on_loss(sensor)` follows the deletion of a damaged row of that table.
+    `on_loss(sensor)` follows the deletion of a damaged row of that table. After a merge of reports,
+    `on_reports(sensor, is_suspect, is_new)` follows the listeners, and `on_conflict(sensor, journal_id)` says
+    that the sensor has continued that journal from an old disk.
     """
 
     def __init__(self, host: Host, name: str, sensor_count: int) -> None:
         super().__init__(host, name, merge_records)
         migrate_table(host.store, DEFERRED_TABLE)
         self.on_loss: Callable[[int], object] = lambda sensor: None
+        self.on_conflict: Callable[[int, bytes], object] = lambda sensor, journal_id: None
+        self.on_reports: Callable[[int, bool, bool], object] = lambda sensor, is_suspect, is_new: None
         self._backlogs: dict[int, _Backlog] = {}  # by sensor
         # A sensor with a backlog is in one of these: a heap by time, or due and awaiting LARGE_RECORD_SHARE.
         self._due_times: list[tuple[float, int]] = []
@@ -92,8 +100,9 @@ class RecordTable(ReplicatedTable):
         if sensor not in self._backlogs:
             held, now_s = self.get_row(sensor), self._host.clock.get_time_s()
             is_small = count_facts(held) <= MAX_SMALL_FACT_COUNT
-            if is_small and self._repaid_times_s.get(sensor, 0.0) < now_s + BURST_S:
-                return weight + self._merge_reports(sensor, held, list(reports))
+            is_due = is_small and self._repaid_times_s.get(sensor, 0.0) < now_s + BURST_S
+            if is_due and (fact_count := self._merge_reports(sensor, held, reports)) is not None:
+                return weight + fact_count
             self._queue_sensor(sensor, _Backlog())
         deferred = self._read_deferred_reports(sensor) + [admitted for admitted, _ in reports]
         backlog = self._backlogs[sensor]
@@ -122,33 +131,52 @@ class RecordTable(ReplicatedTable):
         now_s = self._host.clock.get_time_s()
         self._repaid_times_s = {key: time_s for key, time_s in self._repaid_times_s.items() if time_s > now_s}
 
-    def _merge_reports(
-        self, sensor: int, held: bytes, reports: list[tuple[AdmittedReport, Report | None]]
-    ) -> int:
-        try:
-            record = Record(held)
-        except ValueError:
-            record_damage(self._host, self.name, sensor)
-            self.delete_row(sensor)
-            held, record = b"", Record()
-        for admitted, report in reports:
-            if not record.add_admitted_report(admitted, report):
-                self._host.counters["rejected_report"] += 1
-        value, now_s = record.encode(), self._host.clock.get_time_s()
+    def _merge_reports(self, sensor: int, held: bytes, reports: Sequence[_Report]) -> int | None:
+        """Return the number of facts that this has handled, or None if it has failed, and changed nothing."""
+        now_s, value = self._host.clock.get_time_s(), None
+        with self._host.row_errors.isolate_sensor("reports", sensor):
+            try:
+                record = Record(held)
+            except ValueError:
+                record_damage(self._host, self.name, sensor)
+                self.delete_row(sensor)
+                held, record = b"", Record()
+            decoded = [(admitted, report or admitted.decode_report()) for admitted, report in reports]
+            for admitted, report in decoded:
+                if not record.add_admitted_report(admitted, report):
+                    self._host.counters["rejected_report"] += 1
+            latest, latest_report = decoded[-1]
+            if record.has_conflict(latest_report, latest.token_s):
+                self.on_conflict(sensor, latest_report.journal_id)
+            value = record.encode()
+        if value is None:
+            self._repaid_times_s[sensor] = now_s + RETRY_DELAY_S
+            return None
         fact_count = BASE_FACT_COUNT + count_facts(value)
         if value != held or fact_count > MAX_SMALL_FACT_COUNT:
             start_s = max(now_s, self._repaid_times_s.get(sensor, 0.0))
             self._repaid_times_s[sensor] = start_s + fact_count * SECONDS_PER_FACT / SENSOR_SHARE
         self.replace_row(sensor, held, value)
+        has_suspect_batch = any(is_suspect(batch) for _, report in decoded for batch in report.batches)
+        self.on_reports(
+            sensor, has_suspect_batch, latest.arrival_s - latest.forwarded.received_s < MAX_NEW_AGE_S
+        )
         return fact_count
 
     def _merge_backlog(self, sensor: int) -> int:
         """The sensor keeps its position in the queues, so that it is in them at most once."""
         held, deferred = self.get_row(sensor), self._read_deferred_reports(sensor)
-        self._delete_deferred_reports(sensor)
-        return (
-            self._merge_reports(sensor, held, [(admitted, None) for admitted in deferred]) if deferred else 0
-        )
+        fact_count = self._merge_reports(sensor, held, [(item, None) for item in deferred]) if deferred else 0
+        if fact_count is not None:
+            self._delete_deferred_reports(sensor)
+        return fact_count or 0
+
+    def _finish_backlog(self, sensor: int) -> int:
+        """Merge it, or queue it again if that fails. The sensor has left the queues."""
+        fact_count = self._merge_backlog(sensor)
+        if (backlog := self._backlogs.pop(sensor)).weight:
+            self._queue_sensor(sensor, backlog)
+        return fact_count
 
     def _delete_deferred_reports(self, sensor: int) -> None:
         self._host.store.delete(DEFERRED_TABLE, sensor, sensor + 1)
@@ -194,14 +222,12 @@ class RecordTable(ReplicatedTable):
         now_s = self._host.clock.get_time_s() + TIMER_TOLERANCE_S
         if self._large_sensors and now_s >= self._next_large_merge_s:
             sensor = self._large_sensors.popleft()
-            fact_count = self._merge_backlog(sensor)
+            fact_count = self._finish_backlog(sensor)
             self._next_large_merge_s = now_s + fact_count * SECONDS_PER_FACT / LARGE_RECORD_SHARE
-            del self._backlogs[sensor]
         elif self._due_times and now_s >= self._due_times[0][0]:
             _, sensor = heapq.heappop(self._due_times)
             if count_facts(self.get_row(sensor)) + self._backlogs[sensor].weight > MAX_SMALL_FACT_COUNT:
                 self._large_sensors.append(sensor)
             else:
-                self._merge_backlog(sensor)
-                del self._backlogs[sensor]
+                self._finish_backlog(sensor)
         self._schedule_step()

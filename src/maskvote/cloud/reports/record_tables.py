@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from maskvote.cloud.reports.record_codec import (
     ANCHOR_KEY_LENGTH,
     BATCH_KEY_LENGTH,
+    DELAY,
     EARLIEST_S,
     IS_UNCONFIRMED,
     JOURNAL_ID,
@@ -41,9 +42,20 @@ def replace_origins(table: Table, indexes: list[int]) -> Table:
 
 
 def merge_arrivals(held: Table, added: Table) -> Table:
-    """A stamp keeps its earliest confirmed arrival, or without one its earliest."""
+    """A stamp keeps its earliest confirmed arrival, or without one its earliest.
+
+    Of those arrivals it keeps the latest receipt, so that a lying gateway cannot backdate an honest one's.
+    """
     table = sort_rows(np.concatenate([held, added]))
-    return table.compress(_mark_key_changes(table, ANCHOR_KEY_LENGTH)[:-1], axis=0)
+    if (is_first := _mark_key_changes(table, ANCHOR_KEY_LENGTH)[:-1]).all():
+        return table
+    arrivals, starts = table.compress(is_first, axis=0), is_first.nonzero()[0]
+    earliest = np.minimum.reduceat(join_columns(table, IS_UNCONFIRMED, TIME), starts)
+    arrivals[:, IS_UNCONFIRMED], arrivals[:, TIME] = np.divmod(earliest, 2**32)
+    is_candidate = table[:, IS_UNCONFIRMED] == arrivals[is_first.cumsum() - 1, IS_UNCONFIRMED]
+    receipts = np.maximum.reduceat((table[:, TIME] - table[:, DELAY]) * is_candidate, starts)
+    arrivals[:, DELAY] = arrivals[:, TIME] - np.minimum(receipts, arrivals[:, TIME])
+    return arrivals
 
 
 def merge_tokens(held: Table, added: Table) -> Table:
@@ -78,6 +90,15 @@ def select_previous_scores(candidates: Table, batches: Table) -> Table:
     rows = np.minimum(keys.searchsorted(candidate_keys), len(keys) - 1)
     is_kept = (keys[rows] == candidate_keys) & (candidates[:, RELEASE] < batches[rows, RELEASE])
     return candidates.compress(is_kept, axis=0)
+
+
+def has_repeated_number(batches: Table) -> bool:
+    """Whether two of one journal's `batches` have the same number, and differ in more than their origin."""
+    if (batches[1:, NUMBER] > batches[:-1, NUMBER]).all():
+        return False
+    return len(np.unique(build_sort_keys(batches[:, NUMBER:BATCH_KEY_LENGTH]))) > len(
+        np.unique(batches[:, NUMBER])
+    )
 
 
 def merge_archives(held: Table, added: Table, max_count: int) -> Table:

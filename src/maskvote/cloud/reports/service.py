@@ -23,7 +23,7 @@ from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol import report_backhaul as messages
 from maskvote.protocol.clock_proofs import encode_clock_proof
 from maskvote.protocol.device_status import DEVICE_ROW
-from maskvote.protocol.keys import parse_node_name
+from maskvote.protocol.keys import get_gateway_name, parse_node_name
 from maskvote.protocol.sensor_messages import CLOCK_ID_SIZE_BYTES, ClockReading
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Callback, Host
@@ -54,7 +54,7 @@ class ReportService:
         self._anti_entropy = AntiEntropy(host, self.tables)
         self.catch_up = CatchUp(host, state, credentials.index, self._anti_entropy, self._uploads)
         self.records.add_listener(self._request_deleted_record)
-        self.records.on_loss = self._request_sensor_reports
+        self.records.on_loss, self.records.on_conflict = self._request_sensor_reports, self._announce_conflict
         self._gateways: dict[str, None] = {}  # an ordered set
         self._sent_token = b""
         self._reading_start_s = host.duration_clock.get_time_s()  # of the gateways' queues
@@ -106,10 +106,13 @@ class ReportService:
         """Return for each district whether a missing contact means that nobody hears the sensor.
 
         That is so once its first enrolled gateway has sent all that it had, or has failed to for a day.
+        A node without a current peer needs an open session with it, since it may be the one that is cut off.
         """
         self._check_pause()
         is_overdue = self._host.duration_clock.get_time_s() - self._reading_start_s > UNREPORTED_TIMEOUT_S
         first_gateways = self._state.compute_cached("first_gateways", ["topology"], self._list_first_gateways)
+        if not self.is_current:
+            return self._uploads.select_drained_gateways(first_gateways)
         return np.asarray(self._uploads.is_complete[first_gateways] | is_overdue)
 
     def _list_first_gateways(self) -> NDArray[np.intp]:
@@ -261,6 +264,11 @@ class ReportService:
         if self._deletion_count != self.records.deletion_count:
             self._deletion_count = self.records.deletion_count
             self._request_sensor_reports(sensor)
+
+    def _announce_conflict(self, sensor: int, journal_id: bytes) -> None:
+        """A gateway sees only its own queue. Its next receipt then makes the sensor start a new journal."""
+        gateways = list(map(get_gateway_name, list_sensor_gateways(self._state, sensor)))
+        self._host.broadcast(gateways, messages.JournalConflict(sensor, journal_id))
 
     def _request_sensor_reports(self, sensor: int) -> None:
         for gateway in list_sensor_gateways(self._state, sensor):

@@ -1,13 +1,18 @@
 """Time tokens: the low bits of a Unix minute and a truncated HMAC of it, which no gateway can predict.
 
 A token has 12 bits of its minute and 20 of an HMAC, and can be dated for 34 days. Each cloud node derives its
-token key from its node key, and its peers store a copy.
+token key from its node key, and its peers store a copy. The same keys prove a report's arrival, so that a
+gateway can replay it with its first time, and cannot claim an earlier one.
 """
 
 import hmac
 
 from maskvote.protocol.keys import derive_key
-from maskvote.protocol.report_backhaul import MAX_CLOCK_DIFFERENCE_S
+from maskvote.protocol.report_backhaul import (
+    ARRIVAL_PROOF_SIZE_BYTES,
+    MAX_CLOCK_DIFFERENCE_S,
+    ForwardedReport,
+)
 from maskvote.protocol.reports import TOKEN_SIZE_BYTES
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
@@ -51,6 +56,21 @@ class TokenKeys:
             if any(hmac.compare_digest(token, _compute_token(key, minute)) for key in self._keys.values()):
                 return 60 * minute
         return None
+
+    def create_arrival_proof(self, report: ForwardedReport, arrival_s: int) -> bytes:
+        return _compute_arrival_proof(self.own_key, report, arrival_s)
+
+    def is_arrival_proven(self, report: ForwardedReport) -> bool:
+        return bool(report.arrival_proof) and any(
+            hmac.compare_digest(report.arrival_proof, _compute_arrival_proof(key, report, report.arrival_s))
+            for key in self._keys.values()
+        )
+
+
+def _compute_arrival_proof(key: bytes, report: ForwardedReport, arrival_s: int) -> bytes:
+    """The message is longer than a token's, so neither can stand for the other."""
+    message = arrival_s.to_bytes(4) + report.sensor.to_bytes(4) + report.data
+    return hmac.digest(key, message, "sha256")[:ARRIVAL_PROOF_SIZE_BYTES]
 
 
 def _compute_token(key: bytes, minute: int) -> bytes:

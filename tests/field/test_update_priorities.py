@@ -1,0 +1,36 @@
+"""A new leak and new labels overtake the sensors that await their derivation, as after an outage."""
+
+import pytest
+
+from maskvote.cloud.field import monitor, update_priorities
+from tests.field.alarm_harness import AlarmCluster
+
+SENSOR_COUNT, STEP_DELAY_S = 12, 5.0
+LAST_SENSOR = SENSOR_COUNT - 1
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    """All sensors are queued, and need a minute."""
+    cluster = AlarmCluster(sensor_count=SENSOR_COUNT)
+    cluster.report_nights(LAST_SENSOR, "Q", last_day=-3)
+    monkeypatch.setattr(monitor, "UPDATES_PER_STEP", 1)
+    monkeypatch.setattr(monitor, "STEP_DELAY_S", STEP_DELAY_S)
+    for cloud in cluster.clouds:
+        for sensor in range(SENSOR_COUNT):
+            cloud.node.field.monitor._queue_sensor(sensor)
+    return cluster
+
+
+@pytest.mark.parametrize("max_count", [1, 0], ids=["within_its_limit", "flooding"])
+def test_a_new_leak_is_derived_first_unless_its_sensor_floods(cluster, monkeypatch, max_count):
+    monkeypatch.setattr(update_priorities, "MAX_NEW_REPORT_COUNT", max_count)
+    cluster.report_nights(LAST_SENSOR, "LLL")
+    cluster.scheduler.run_for(STEP_DELAY_S)
+    assert (cluster.get_alarm(LAST_SENSOR) is not None) == bool(max_count)
+
+
+def test_new_labels_take_turns_with_the_other_sensors(cluster):
+    cluster.import_labels((LAST_SENSOR, -9, 0, 1))
+    cluster.scheduler.run_for(3 * STEP_DELAY_S)
+    assert cluster.get_label_section(LAST_SENSOR) is not None
