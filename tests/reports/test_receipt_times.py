@@ -7,6 +7,7 @@ from maskvote.field.night_calendar import DAY_S, HOUR_S, load_calendar
 from maskvote.gateway.report_queue import REPORT_TABLE
 from maskvote.protocol.reports import Batch, BatchSource, HeldToken, Report, Stamp
 from tests.reports.report_harness import JOURNAL_ID, ReportCluster, create_report, restart_machines
+from tests.reports.test_restored_reports import RestoredCluster
 
 
 def set_clocks(cluster, offset_s):
@@ -99,3 +100,19 @@ def test_a_gateway_without_the_earlier_reports_learns_of_a_restored_sensor_from_
     cluster.scheduler.run_for(2)
     assert cluster.submit_report(create_report(3)).is_conflict
     assert not cluster.submit_report(create_report(0, journal_id=b"new")).is_conflict
+
+
+def test_a_restore_gets_the_contacts_that_have_followed_its_backups_cursors():
+    cluster = RestoredCluster()
+    cluster.submit_report(create_report(1))
+    cluster.scheduler.run_for(2)
+    cluster.save_backup()
+    set_clocks(cluster, DAY_S)
+    cluster.fetch_token()
+    cluster.scheduler.run_for(2)
+    cluster.lose_cloud_disks()
+    cluster.stage_pages()
+    cluster.commit_restore()
+    cluster.wait_for_restore()
+    cluster.scheduler.run_for(5)
+    assert cluster.leader.reports.contacts.get_rows()["contact_s"][0] > cluster.now_s + DAY_S - 60

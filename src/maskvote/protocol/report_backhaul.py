@@ -60,10 +60,14 @@ class TimeToken(_Message, frozen=True, tag=103):
 
 
 class QueueCursor(_Message, frozen=True):
-    """Names the reports before `sequence`, as one boot of a gateway has numbered them."""
+    """Names the reports before `sequence`, as one boot of a gateway has numbered them.
+
+    With `is_adopted`, it is from a backup or a peer, so the gateway cannot know which contacts its node has.
+    """
 
     boot_id: _Identifier = b""
     sequence: _Sequence = 0
+    is_adopted: bool = False
 
 
 class ForwardedReport(_Message, frozen=True):
