@@ -8,7 +8,7 @@
 
 **Fix.** A failed read is repeated for each program unit, and an unreadable unit reads as the byte 0xA5. Checksums reject it, and since it is not erased, littlefs compacts into the other block.
 
-Returning `LFS_ERR_CORRUPT`, which littlefs accepts there, was not enough. It reads 256 bytes at a time, so one torn unit also hides the intact commits before it in that read, and records that were confirmed become old again.
+Returning `LFS_ERR_CORRUPT`, which littlefs accepts there, was not enough. It reads 256 bytes at a time, so one torn unit also hides the intact commits before it in that read, and confirmed records become old again: in the power-cut test, the ledger lost charges.
 Nor may every failed read count as damage: a device that stops answering would look empty, and be formatted. So the sensor first checks that the start of some block is readable, and otherwise stops as before.
 
 **Cost.** None without a failed read.

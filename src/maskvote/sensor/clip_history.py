@@ -5,7 +5,7 @@ also when a later release scores them again. A clip counts once, however many co
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from pathlib import Path
 from zlib import crc32
 
@@ -77,7 +77,7 @@ class ClipHistory:
         self._listing: list[ListedClip] | None = None
         self.import_offset_s: int | None = None
         self.can_power_off = False
-        self._build_arrays({})
+        self._build_arrays({}, self._group_keys().values())
 
     def apply_listing(self, listing: list[ListedClip]) -> Iterator[None]:
         """Record the result of a scan. It yields only before its first change."""
@@ -93,8 +93,9 @@ class ClipHistory:
         self._listing = listing
         if new_stamps:
             self._add_records(listed, new_stamps)
-        self._prune_records(listed)
-        self._build_arrays(listed)
+        groups = list(self._group_keys().values())
+        self._prune_records(listed, groups)
+        self._build_arrays(listed, groups)
 
     def get_label_values(self) -> NDArray[np.uint8]:
         """An imported label overrides labels.csv, which the operator cannot correct from afar."""
@@ -133,8 +134,8 @@ class ClipHistory:
             return batching.score_batch(batch, [scores[row] for row in rows], labels, has_used_leaks)
 
         for row, record in enumerate(records):
-            number = self._get_batch_number(record)
             if record.needs_rescoring and model_hash:
+                number = self._get_batch_number(record)
                 if number is not None and (entry := journal.get_entry(number)) is not None:
                     self._revise_batch(
                         number, score_rows(number, entry.batch, rows_by_batch[number]), release
@@ -244,7 +245,8 @@ class ClipHistory:
     def _add_records(self, listed: dict[int, ListedClip], new_stamps: dict[int, bytes]) -> None:
         """`new_stamps` has the stamp of each listed file that is new or has changed, by key."""
         records, journal, known = self._records, self._journal, defaultdict[Hashable, list[int]](list)
-        copies = self._group_keys()
+        has_imports = any(get_import_source(stamp) is not None for stamp in new_stamps.values())
+        copies = self._group_keys() if has_imports else defaultdict[RecordingId, list[int]](list)
         unstamped = {key: listed[key][0] for key, stamp in new_stamps.items() if not stamp}
         copied_keys = match_directory_copy(records, unstamped)
 
@@ -326,10 +328,10 @@ class ClipHistory:
             groups[record.recording_id].append(key)
         return groups
 
-    def _prune_records(self, listed: dict[int, ListedClip]) -> None:
+    def _prune_records(self, listed: dict[int, ListedClip], groups: list[list[int]]) -> None:
         """Imported clips are dropped first. The latest ones of each label stay, as many as a vote uses."""
         deleted, now_minutes = [], self._journal.get_stamp().minutes
-        for keys in self._group_keys().values():
+        for keys in groups:
             record, unlisted_keys = self._records[keys[0]], [key for key in keys if key not in listed]
             is_deleted = len(unlisted_keys) == len(keys)
             for key in keys:
@@ -355,28 +357,32 @@ class ClipHistory:
                 for key in keys:
                     self._save_record(key, None)
 
-    def _build_arrays(self, listed: dict[int, ListedClip]) -> None:
+    def _build_arrays(self, listed: dict[int, ListedClip], groups: Iterable[list[int]]) -> None:
         """A row has its first listed file, and the label on which labels.csv agrees for all its files."""
         records = self._records
 
-        def get_time_s(key: int) -> int:
-            """A copy may have a later file time than its recording."""
-            record = records[key]
-            return record.arrival.time_s if record.arrival.source < BatchSource.IMPORT else record.file.time_s
+        def get_order(key: int) -> tuple[bool, bytes]:
+            return key not in listed, records[key].file.encoded_name
 
-        def get_order(key: int) -> tuple[bool, int, str]:
-            return key not in listed, get_time_s(key), records[key].file.name
-
-        groups = [sorted(keys, key=get_order) for keys in self._group_keys().values()]
-        self._row_keys = sorted(groups, key=lambda keys: get_order(keys[0])[1:])
+        rows = []
+        for group in groups:
+            if keys := [key for key in group if key in records]:
+                keys = sorted(keys, key=get_order) if len(keys) > 1 else keys
+                file, arrival = records[keys[0]].file, records[keys[0]].arrival
+                if arrival.source < BatchSource.IMPORT and arrival.time_s != file.time_s:
+                    file = replace(file, time_s=arrival.time_s)  # A copy may have a later file time.
+                rows.append((file, keys))
+        rows.sort(key=lambda row: (row[0].time_s, row[0].encoded_name))
+        self._row_keys = [keys for _, keys in rows]
         clips: list[ListedClip] = []
         self.listed_rows: dict[str, int] = {}
-        for row, keys in enumerate(self._row_keys):
-            files = [listed[key] for key in keys if key in listed]
-            labels = {value for _, value in files} - {LabelValue.UNKNOWN}
-            first = replace(records[keys[0]].file, time_s=get_time_s(keys[0]))
+        for row, (first, keys) in enumerate(rows):
+            labels = set()
+            for file, value in filter(None, map(listed.get, keys)):
+                self.listed_rows[file.name] = row
+                if value:
+                    labels.add(value)
             clips.append((first, labels.pop() if len(labels) == 1 else LabelValue.UNKNOWN))
-            self.listed_rows |= {file.name: row for file, _ in files}
         self.clips = build_clip_set(clips, self._feature_version)
 
     def _save_releases(self) -> None:

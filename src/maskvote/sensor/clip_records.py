@@ -1,7 +1,6 @@
 """A sensor's stored record of one clip file, and when two files hold the same recording."""
 
 from collections.abc import Hashable
-from typing import NamedTuple
 
 import msgspec
 
@@ -13,7 +12,7 @@ MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the sam
 MAX_COPY_DURATION_S, MIN_COPIED_SPAN_S = 3 * 3600, 12 * 3600  # of the file times of a directory's copy
 
 
-class RecordingId(NamedTuple):
+class RecordingId(msgspec.Struct, frozen=True, gc=False):
     journal_id: bytes
     batch_number: int | None
     arrival: Arrival
@@ -52,8 +51,8 @@ class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def list_lookup_keys(file: ClipFile, stamp: bytes) -> list[Hashable]:
     """Two files can be the same recording only if they share one of these."""
     features = file.clip.features
-    keys: list[Hashable] = [file.name, (file.time_s, features), (file.stamp, features)]
-    return [*keys, (stamp, features)] if is_capture_stamp(stamp) else keys
+    keys: list[Hashable] = [file.encoded_name, (file.time_s, features), (file.stamp, features)]
+    return [*keys, (stamp, features)] if stamp else keys
 
 
 def is_same_recording(
@@ -81,6 +80,8 @@ def match_directory_copy(records: dict[int, ClipRecord], files: dict[int, ClipFi
 
     A stuck recorder also repeats a name and its audio, but it does not rewrite several nights at once.
     """
+    if len(files) < 2:
+        return {}
     keys = {_get_content_key(record.file): key for key, record in records.items()}
     originals = {key: keys[item] for key, file in files.items() if (item := _get_content_key(file)) in keys}
     old_times_s = [records[key].file.time_s for key in originals.values()]
