@@ -11,7 +11,9 @@ import sys
 import traceback
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -23,6 +25,7 @@ from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 from tests.dispatch.dispatch_harness import format_day
 from tests.dispatch.model_cluster import ROLLOUT_THRESHOLD, ModelCluster, patch_cloud_nodes
+from tests.dispatch.model_mutations import MUTATIONS
 from tests.dispatch.reference_model import AlarmName, FleetModel, Night, RefusedError, Repair
 from tests.field.alarm_harness import get_time_s
 
@@ -378,9 +381,9 @@ class ModelCheck:
             require_equal(f"labels of sensor {sensor} by (day, hour)", expected, differing)
 
 
-def check_seed(seed):
+def check_seed(seed, mutation=None):
     """Return the description of the first difference, or None."""
-    with patch_cloud_nodes():
+    with patch_cloud_nodes(), MUTATIONS[mutation]() if mutation else nullcontext():
         check = ModelCheck(seed)
         try:
             check.run_operations()
@@ -396,10 +399,12 @@ def main():
     parser.add_argument("--first-seed", type=int, default=4001)
     parser.add_argument("--seed-count", type=int, default=2000)
     parser.add_argument("--jobs", type=int, default=None)
+    parser.add_argument("--mutation", choices=MUTATIONS, help="put this cause of earlier bugs back")
     arguments, counts = parser.parse_args(), Counter()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
     with ProcessPoolExecutor(arguments.jobs) as pool:
-        for seed, difference in zip(seeds, pool.map(check_seed, seeds), strict=True):
+        differences = pool.map(partial(check_seed, mutation=arguments.mutation), seeds)
+        for seed, difference in zip(seeds, differences, strict=True):
             counts[difference.split()[0].rstrip(":") if difference else "equal"] += 1
             if difference or counts.total() % 100 == 0:
                 print(f"seed {seed}: {difference or dict(counts)}", flush=True)

@@ -192,8 +192,13 @@ class ModelCluster(DispatchCluster):
 
     def read_state(self, cloud=None):
         labels = resolve_labels(self.take_snapshot(cloud).labels).tolist()
+        rows = self.list_alarms(cloud).alarms
         return VisibleState(
-            [replace(row, is_current=True) for row in self.list_alarms(cloud).alarms],
+            # The days of a silence rise with the time alone.
+            [
+                replace(row, is_current=True, night_count=row.state != "silent" and row.night_count)
+                for row in rows
+            ],
             sorted((event.id, event.group_id) for event in self.list_events(cloud)),
             [(sensor, start_s // 3600, end_s // 3600, value) for _, sensor, start_s, end_s, value in labels],
         )
