@@ -50,7 +50,7 @@ NEUTRAL_OPERATIONS = ("fault", "rotation")
 SCORES = {"L": 24, "F": 4, "N": -8, "Q": -24, "?": 24}  # loud, faint, nearly loud, quiet, uncertain
 THRESHOLDS = (-16, 0, 0, 8)
 CLIP_SCHEDULES_H = ((2,), (-1,), (-1, 2, 3))  # from the midnight within the night
-FAULTS = ("own", "empty", "empty", "old", "pause", "clock", "restart", "upgrade", "restore")
+FAULTS = ("own", "empty", "empty", "old", "pause", "isolation", "clock", "restart", "upgrade", "restore")
 COMMAND_TYPES = {
     "acknowledge": commands.AcknowledgeAlarms,
     "close": commands.CloseAlarms,
@@ -299,6 +299,8 @@ class ModelCheck:
             cluster.shift_clock(
                 self.random.randrange(len(cluster.servers)), self.random.choice((-40, -2, 2, 40))
             )
+        elif kind == "isolation":
+            cluster.isolate_cloud(index)
         elif kind == "pause":
             cluster.pause_cloud(index)
         elif kind in ("own", "empty", "old"):

@@ -64,7 +64,7 @@ class ModelCluster(DispatchCluster):
     """At most one machine has a fault at a time. `end_fault` ends it."""
 
     def __init__(self, positions_m):
-        self._clock_errors_s, self._undo_fault = {}, None
+        self._clock_errors_s, self._undo_fault, self._isolated = {}, None, None
         super().__init__(positions_m)
         self._old_disks = {cloud.name: cloud.disk.take_snapshot() for cloud in self.clouds}
 
@@ -87,7 +87,29 @@ class ModelCluster(DispatchCluster):
         self.scheduler.run_for(SETTLING_TIME_S)
 
     def list_running(self):
-        return [index for index, cloud in enumerate(self.clouds) if cloud.is_running]
+        return [
+            index
+            for index, cloud in enumerate(self.clouds)
+            if cloud.is_running and cloud is not self._isolated
+        ]
+
+    def find_leader(self):
+        clouds = (self.clouds[index] for index in self.list_running())
+        return next((cloud for cloud in clouds if cloud.node.log.is_leader), None)
+
+    def isolate_cloud(self, index):
+        """It keeps running, but hears neither its peers nor a gateway."""
+
+        def reconnect_cloud():
+            self.backhaul.unblock_links(links)
+            self._isolated = None
+
+        self._isolated, self._undo_fault = self.clouds[index], reconnect_cloud
+        names = [machine.name for machine in self.servers if machine is not self._isolated]
+        links = [
+            link for name in names for link in ((name, self._isolated.name), (self._isolated.name, name))
+        ]
+        self.backhaul.block_links(links)
 
     def stop_cloud(self, index, disk):
         """It returns with its `disk`: own, empty or old."""
