@@ -21,6 +21,10 @@ def test_a_node_that_was_cut_off_for_days_raises_no_silence(cluster, monkeypatch
     cluster.scheduler.run_for(15)
     for day in (1, 2, 3):
         cluster.add_night(day, "QQ")
+    clock = cluster.get_node(2).reports.clock  # It confirms days that pass, but not the test's steps.
+    clock._agreed_offset_s = clock._get_own_offset_s()
+    cluster.scheduler.run_for(5)
+    assert clock.is_confirmed
     cluster.end_fault()
     assert [cluster.list_history(cloud=cloud) for cloud in range(3)] == [[]] * 3
 

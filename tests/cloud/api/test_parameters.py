@@ -26,3 +26,9 @@ def test_every_route_refuses_input_that_it_would_ignore(tmp_path):
         assert_refusal("exclude each other", "GET", "/v1/labels", {"sensor": "s0-0", "first_sensor": "s0-1"})
         assert_refusal("take_over = 'true'", "POST", "/v1/commands", {"take_over": "true"}, b"{}")
         assert len(cluster.client.get_view("rounds", list, {"limit": 1})) == 1
+
+
+def test_only_the_status_and_the_alarms_are_read_without_a_quorum():
+    routes = [route for route in list_routes(MagicMock(), MagicMock()) if route.method == "GET"]
+    paths = {route.path for route in routes if route.access == "read-only" and not route.needs_catch_up}
+    assert paths == {"/v1/alarms", "/v1/alarms.geojson", "/v1/alarm-events", "/v1/events"}

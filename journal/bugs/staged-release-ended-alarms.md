@@ -1,0 +1,15 @@
+# A staged release ended the leak alarms of its sample
+
+**Found by** an independent test of the core.
+
+**Symptom.** A staged release scored a leak's last two nights as quiet. The alarms of all sampled sensors ended, and stayed ended after the stage was
+stopped.
+
+**Cause.** The wait for a release's rule depended only on the deployed release, so its rule applied to the staged scores.
+
+**Fix.** For a sensor whose latest scores come from a staged or stopped release, the rule is provisional: it starts alarms, and ends none. Such scores
+also make no night quiet for a closure.
+
+**Cost.** While a stage lasts, its sample's alarms do not end, and its repairs are not confirmed.
+
+**Test.** `tests/field/test_release_origins.py`.
