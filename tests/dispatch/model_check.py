@@ -408,7 +408,7 @@ def main():
         differences = pool.map(partial(check_seed, mutation=arguments.mutation), seeds)
         for seed, difference in zip(seeds, differences, strict=True):
             counts[difference.split()[0].rstrip(":") if difference else "equal"] += 1
-            if difference or counts.total() % 100 == 0:
+            if difference or counts.total() % 50 == 0:
                 print(f"seed {seed}: {difference or dict(counts)}", flush=True)
     print(dict(counts))
     return int(counts["equal"] < len(seeds))
