@@ -105,12 +105,13 @@ class ModelCheck:
         self.run_night(wake_probability=1)
 
     def set_time(self, hour):
+        """The hour differs from that of two days ago, so that no silence starts within an operation."""
+        hour += self.day // 2 % 2
         self.cluster.set_time(self.day, hour)
         self.model.set_time(24 * self.day + hour)
 
     def set_afternoon(self):
-        """The hour differs from that of two days ago, so that no silence starts at a comparison."""
-        self.set_time(15 + self.day // 2 % 2)
+        self.set_time(15)
 
     def run_night(self, wake_probability=0.75):
         """A sensor that misses its wake reports those nights with the next one."""

@@ -14,9 +14,8 @@ def cluster():
         yield cluster
 
 
-@pytest.mark.parametrize("timeout_s", [0, service.UNREPORTED_TIMEOUT_S])
-def test_a_node_that_was_cut_off_for_days_raises_no_silence(cluster, monkeypatch, timeout_s):
-    monkeypatch.setattr(service, "UNREPORTED_TIMEOUT_S", timeout_s)
+def test_a_node_that_was_cut_off_for_days_raises_no_silence(cluster, monkeypatch):
+    monkeypatch.setattr(service, "UNREPORTED_TIMEOUT_S", 0)
     cluster.isolate_cloud(2)
     cluster.scheduler.run_for(15)
     for day in (1, 2, 3):

@@ -1,0 +1,57 @@
+# The model test of alarms
+
+Independent tests found some twenty bugs in alarms, closures and labels, each with a script of its own. Examples could not cover their combinations, so `tests/dispatch/reference_model.py` states the rules
+without nodes, cursors or reports. `python -m tests.dispatch.model_check` runs 45 random operations per seed on two neighboring sensors of the deterministic cluster. After each one, it compares the
+stored nights, histories, actions, groups, list, silences, labels and refusals with the model, and every running node with the others.
+
+| Kind | Operations |
+|---|---|
+| Sensors | Nights of five kinds with three schedules of clips, missed wakes, pauses of up to 30 days, rescoring |
+| Operators | Thresholds, rollouts, revocation, key rotation, imports; acknowledge, close and reopen by alarm or group, with current or stale revisions |
+| Not in the model | Split and repeated reports through either gateway; a cloud node that is stopped, paused, cut off, wiped or given an old disk; one wrong clock; a restart, a restore, and a start without the checkpoints |
+
+`test_metamorphic_properties.py` has eight properties that compare the cluster only with itself. One holds only in part, [by design](closure-rules.md#labels-after-a-repair).
+
+## On release 0.4.0
+
+The model came before the fixes, then without rollouts, stale revisions and cut-off nodes. All of the seeds 0 to 39 differed:
+
+| First difference | Seeds | For example |
+|---|---|---|
+| Labels | 12 | `no_leak` on a night that was not reported; no `leak` on the first nights |
+| Silences | 10 | None beside a leak alarm |
+| Actions | 10 | `repair_confirmed` without a night after the repair |
+| List | 7 | A closed alarm in place of a silence; an open alarm missing |
+| History | 1 | A leak alarm that became `uncertain` |
+
+Many of these differ because a rule was ambiguous and has been decided since, so they are not 40 bugs.
+
+## Each cause, put back alone
+
+`--mutation` puts one cause back. CI runs these seeds with and without it.
+
+| Mutation | First seed from 0 that differs | In |
+|---|---|---|
+| `local_cursors` | 6 | History |
+| `start_rule_after_reinstatement` | 17 | History |
+| `loud_above_zero` | 31 | Labels |
+| `one_alarm_per_sensor` | 1 | Silences |
+| `ignored_revisions` | 3 | A refusal |
+| `deferring_rollout` | 0 | Labels |
+
+So a cause that needs three operations in a row shows in only a few percent of the seeds, and a sample of six is no proof.
+
+## What it found after the fixes
+
+| Difference | Result |
+|---|---|
+| A rule or release undid a night's event | [A new bug](bugs/spare-clips-undid-events.md), older than the fixes |
+| A paused node resumed a revoked sensor's alarm | [A bug](bugs/stale-log-undid-reinstatements.md) that the first fix of reinstatements had kept |
+| A second release revised a rollout's nights | [It remains](alarm-checkpoints.md#what-remains), and the test skips that rescoring |
+| A reinstatement raised no silence | The test was wrong: without `--now` it awaits the next version |
+| Two events of one second linked their alarms | The model was wrong, and now has simultaneous events |
+
+The same author wrote the model and the fixes, so they can share a misreading of the documents.
+
+The nodes sweep every second and wait 3 s for a leader, which saves time. The rule is committed by the test, not derived. It has no staged release, no moved sensor, and no node that hears gateways but no peer.
+A seed takes about 4 s of CPU.
