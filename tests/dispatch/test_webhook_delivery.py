@@ -144,6 +144,29 @@ def test_a_request_that_hangs_blocks_only_its_alarm_and_keeps_its_order(harness)
     assert harness.webhook.accepted == ["B:1", "A:2", "A:1", "A:2", "A:3"]
 
 
+@pytest.mark.parametrize("service_s", [1, 3, 10, 20])
+def test_a_webhook_with_one_worker_recovers_from_a_stall(harness, monkeypatch, service_s):
+    """It also works off the requests that have timed out."""
+    clock, deliverer, free_s, ends = harness.clock, harness.deliverer, harness.clock.now_s + 45, []
+
+    def start_request(target, args, daemon):
+        nonlocal free_s
+        free_s = max(free_s, clock.now_s) + service_s
+        problem = "timeout" if free_s >= clock.now_s + 30 else None
+        ends.append((min(free_s, clock.now_s + 30), webhook_delivery.Outcome(*args, problem)))
+        return SimpleNamespace(start=lambda: None)
+
+    monkeypatch.setattr(webhook_delivery, "Thread", start_request)
+    harness.add_events(*(f"A{index}:1" for index in range(40)))
+    for _ in range(4 * 4000):
+        for item in [item for item in ends if item[0] <= clock.now_s]:
+            ends.remove(item)
+            deliverer._record_outcome(item[1])
+        deliverer.run_step(0)
+        clock.sleep(0.25)
+    assert harness.outbox.list_pending_alarms() == []
+
+
 class FakeClient:
     """Serves two events a page, each in `page_duration_s`, with a clock that is an hour ahead."""
 
@@ -247,6 +270,16 @@ def test_the_final_status_counts_and_the_request_is_sent_as_given(interim):
     (request,) = requests
     assert (request.path, request.headers["Authorization"]) == ("/a/../%7Eb?sp=%2Fx%2f&y=+", "Bearer 1")
     assert request.headers["User-Agent"].startswith("maskvote/")
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [b"Set-Cookie: " + b"a" * 9000 + b"\r\n\r\n", b"\r\nbody", b"Content-Length: 1\r\n" * 2 + b"\r\nbody"],
+    ids=["long header", "body", "repeated length"],
+)
+def test_only_the_status_of_an_irregular_reply_counts(rest):
+    with serve_reply(b"HTTP/1.1 204 No Content\r\n" + rest) as (origin, _):
+        assert Webhook(origin, None).post_body(b"{}") is None
 
 
 @pytest.mark.parametrize("reply", [None, b"", b"no HTTP\r\n\r\n", b"HTTP/1.1 307 x\r\nLocation: /a\r\n\r\n"])

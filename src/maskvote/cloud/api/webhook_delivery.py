@@ -1,12 +1,13 @@
 """Posts the outbox's messages to a webhook, so that one that fails or hangs delays only its own alarm."""
 
-import asyncio
 import heapq
+import http.client
 import math
 import sys
 import time
 from collections import OrderedDict
 from collections.abc import Iterable
+from contextlib import closing
 from importlib.metadata import version
 from queue import Empty, SimpleQueue
 from threading import Thread
@@ -19,10 +20,24 @@ from maskvote.errors import InputError
 REQUEST_TIMEOUT_S = 30.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 30.0
 # Requests overlap only once the latest seems to hang: it has lasted MIN_OVERLAP_DELAY_S, and
-# SLOW_REPLY_FACTOR times as long as the last accepted one. So a merely slow webhook gets one at a time.
+# SLOW_REPLY_FACTOR times as long as the last answered one. So a merely slow webhook gets one at a time.
 MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR = 0.5, 4
+MAX_UNANSWERED_COUNT = 16  # requests of which no later one has been answered
 LOG_INTERVAL_S = 1.0
 MEDIA_TYPE = "application/cloudevents+json; charset=utf-8"
+
+
+class _FinalResponse(http.client.HTTPResponse):
+    """Skips interim responses (RFC 9110, 15.2), of which the base class knows only 100."""
+
+    def begin(self) -> None:
+        deadline_s = time.monotonic() + REQUEST_TIMEOUT_S
+        super().begin()
+        while self.status < 200 and self.status != http.client.SWITCHING_PROTOCOLS:
+            if time.monotonic() > deadline_s:
+                raise TimeoutError("only interim responses")
+            vars(self)["headers"] = None  # `begin` reads nothing while the headers are set.
+            super().begin()
 
 
 class Webhook:
@@ -34,10 +49,11 @@ class Webhook:
             self._host, self._port = (parts.hostname or "").encode("idna").decode(), parts.port
         except ValueError as error:
             raise InputError(f"the webhook's URL is malformed: {error}") from error
-        self._scheme, self._path, self._query = parts.scheme, parts.path or "/", parts.query
+        self._target = (parts.path or "/") + f"?{parts.query}" * bool(parts.query)
+        self._is_secure = parts.scheme == "https"
         if parts.scheme not in ("http", "https") or not self._host or parts.username is not None:
             raise InputError("expected a webhook's URL such as https://HOST/PATH, without a user name")
-        if not ((self._path + self._query).isascii() and url.isprintable()) or " " in url:
+        if not (self._target.isascii() and url.isprintable()) or " " in url:
             raise InputError("the webhook's URL has a space or a character outside ASCII; percent-encode it")
         if authorization is not None and not (authorization.isascii() and authorization.isprintable()):
             raise InputError("MASKVOTE_WEBHOOK_AUTHORIZATION must be one line of ASCII")
@@ -47,26 +63,16 @@ class Webhook:
 
     def post_body(self, body: bytes) -> str | None:
         """Return why the webhook has not accepted `body`, or None if it has."""
-        return asyncio.run(self._send_request(body))
-
-    async def _send_request(self, body: bytes) -> str | None:
-        import aiohttp  # It takes 0.2 s, and `alarms --events` imports this module too.
-        from yarl import URL
-
-        authority = f"[{self._host}]" if ":" in self._host else self._host
-        authority += "" if self._port is None else f":{self._port}"
-        target = self._path + f"?{self._query}" * bool(self._query)
-        url = URL(f"{self._scheme}://{authority}{target}", encoded=True)
+        connection_type = http.client.HTTPSConnection if self._is_secure else http.client.HTTPConnection
+        port = self._port or connection_type.default_port
         try:
-            async with (
-                aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)) as session,
-                session.post(url, data=body, headers=self._headers, allow_redirects=False) as response,
-            ):
-                return None if 200 <= response.status < 300 else f"HTTP status {response.status}"
-        except TimeoutError:
-            return f"no reply within {REQUEST_TIMEOUT_S:g} s"
-        except (OSError, aiohttp.ClientError) as error:
-            return f"{type(error).__name__}: {error}".replace(str(url), authority)
+            with closing(connection_type(self._host, port, timeout=REQUEST_TIMEOUT_S)) as connection:
+                connection.response_class = _FinalResponse
+                connection.request("POST", self._target, body, self._headers)
+                with connection.getresponse() as response:
+                    return None if 200 <= response.status < 300 else f"HTTP status {response.status}"
+        except (OSError, http.client.HTTPException) as error:
+            return f"{type(error).__name__}: {error}"
 
 
 class Retry(NamedTuple):
@@ -92,6 +98,8 @@ class Deliverer:
         self._starts_s: dict[str, float] = {}  # of the running requests, in order
         self._delays_s: dict[str, float] = {}  # of the alarms whose last attempt has failed
         self._outcomes: SimpleQueue[Outcome | Exception] = SimpleQueue()
+        self._answered_start_s = -math.inf  # of the latest request that has been answered
+        self._is_stalled = False  # A request has timed out, and neither it nor any later one was answered.
         self._overlap_delay_s, self._is_retry_next, self._log_s = MIN_OVERLAP_DELAY_S, False, -math.inf
 
     def add_alarms(self, alarm_ids: Iterable[str]) -> None:
@@ -115,9 +123,24 @@ class Deliverer:
         self._record_outcome(outcome)
 
     def _take_message(self) -> Message | None:
-        """First attempts and retries alternate, so that no number of either delays the other kind."""
-        while (is_due := bool(self._retries) and self._retries[0].due_s <= time.monotonic()) or self._ready:
-            is_retry = is_due and (self._is_retry_next or not self._ready)
+        """First attempts and retries alternate, so that no number of either delays the other kind.
+
+        A stalled webhook gets one of each at a time, since it may still work off every abandoned request.
+        """
+        unanswered = [
+            alarm_id for alarm_id, start_s in self._starts_s.items() if start_s > self._answered_start_s
+        ]
+        if len(unanswered) >= MAX_UNANSWERED_COUNT:
+            return None
+        retry_count = sum(alarm_id in self._delays_s for alarm_id in unanswered)
+        may_retry = not (self._is_stalled and retry_count)
+        may_start = not (self._is_stalled and len(unanswered) > retry_count)
+        while True:
+            is_due = may_retry and bool(self._retries) and self._retries[0].due_s <= time.monotonic()
+            is_ready = may_start and bool(self._ready)
+            if not (is_due or is_ready):
+                return None
+            is_retry = is_due and (self._is_retry_next or not is_ready)
             alarm_id = (
                 heapq.heappop(self._retries).alarm_id if is_retry else self._ready.popitem(last=False)[0]
             )
@@ -125,7 +148,6 @@ class Deliverer:
                 self._is_retry_next = not is_retry
                 return message
             self._delays_s.pop(alarm_id, None)
-        return None
 
     def _post_message(self, message: Message) -> None:
         try:
@@ -135,9 +157,13 @@ class Deliverer:
 
     def _record_outcome(self, outcome: Outcome) -> None:
         alarm_id, now_s = outcome.message.alarm_id, time.monotonic()
-        duration_s, previous_delay_s = now_s - self._starts_s.pop(alarm_id), self._delays_s.pop(alarm_id, 0.0)
+        start_s, previous_delay_s = self._starts_s.pop(alarm_id), self._delays_s.pop(alarm_id, 0.0)
+        if outcome.problem is None or now_s - start_s < REQUEST_TIMEOUT_S:
+            self._answered_start_s, self._is_stalled = max(self._answered_start_s, start_s), False
+            self._overlap_delay_s = max(MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR * (now_s - start_s))
+        elif start_s > self._answered_start_s:
+            self._is_stalled = True
         if outcome.problem is None:
-            self._overlap_delay_s = max(MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR * duration_s)
             # If an earlier event has arrived during the request, this one must follow it again.
             if self._outbox.find_next_message(alarm_id) == outcome.message:
                 self._outbox.record_delivery(outcome.message)
@@ -145,7 +171,7 @@ class Deliverer:
             self._ready.move_to_end(alarm_id, last=False)
             return
         self._delays_s[alarm_id] = min(max(2 * previous_delay_s, MIN_RETRY_DELAY_S), MAX_RETRY_DELAY_S)
-        heapq.heappush(self._retries, Retry(now_s - duration_s + self._delays_s[alarm_id], alarm_id))
+        heapq.heappush(self._retries, Retry(start_s + self._delays_s[alarm_id], alarm_id))
         if now_s >= self._log_s + LOG_INTERVAL_S:
             self._log_s, count = now_s, len(self._delays_s)
             text = f"Retrying event {outcome.message.id!r}: {outcome.problem}. Failing alarms: {count}"
