@@ -1,0 +1,33 @@
+# A sensor's share of a node's time
+
+## Problem
+
+Each report decoded and encoded its sensor's whole record, and the derivation then dated all of it. A tampered sensor can fill 4,096 batches with 62 kB of radio. It then cost each cloud node
+21 times the CPU of an ordinary report, with stalls of up to 1 s. The brief allows 20,000 such sensors.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Why not |
+|---|---|
+| Cap a sensor's batches per day | It drops acknowledged data, and a recorder with 96 boots a day is legitimate |
+| A fixed rate limit at the gateway | It refuses reports while the cloud is idle, and a lying gateway ignores it |
+| Append to the replicated row | Each change is pulled and merged by two peers, and queues a derivation |
+| Force the merge when the waiting reports reach a limit, and hold the upload meanwhile | A district's honest reports would wait behind it |
+| **Defer in a local table, pause the sensor at its gateways, and refuse only in congestion** | Chosen |
+
+## Design
+
+- A cloud node merges at once while a record is small and its sensor within 2% of the time. Otherwise the report goes to a local table, in the cursor's transaction, and all of
+  that sensor's waiting reports later share one merge. Large records get 15% together. The derivation and the peers' merges follow a change of the row, so they are paced too.
+- Costs are counts of facts at 25 µs each, not measured times, so the deterministic simulation repeats.
+- At 4,096 waiting batches the node names the sensor to its gateways, which stop acknowledging. At 8,192 it merges regardless, which costs no more than those reports' own size.
+- Many small records can still saturate the cloud. A gateway that has been behind for 5 s with every cloud node therefore refuses the sensors that have exceeded their own rate.
+- A backup appends the waiting reports to the record's row, and omits the cursors of their gateways.
+- A merge that raises an exception leaves its reports in the same table, and is tried again after 10 minutes.
+- The gateway's conflict check compared a report with up to 512 decoded ones. Rows now have their batches' checksums, and only the first row with each number is read.
+
+## Results
+
+RESULTS
