@@ -22,7 +22,7 @@ A deterministic test adds power cuts and lost cloud disks.
 | One upload in flight, and the gateways take turns | A second, urgent upload, which the node serves in alternate steps | Putting the backlog's own alarms in it too: a tenth of a fleet would fill it |
 | The gateway does not know who has labels | The node names those sensors while a backlog lasts, the latest labels first | Newest reports first: a label can concern any of the 16 days |
 | Sensors took turns with one report each | 16 at a time, which the cloud merges at the cost of one | |
-| After three days without a night, every sensor is urgent for the derivation | New suspect reports first, 8 per sensor and hour; older suspects and labelled sensors take turns with the rest | |
+| After three days without a night, every sensor is urgent for the derivation | New suspect reports first, up to about 7 per sensor and hour; older suspects and labelled sensors take turns with the rest | |
 
 I first fixed only the uploads, and new leaks still took 4 to 17 s: they waited for the derivation of the 2,000 sensors before them.
 

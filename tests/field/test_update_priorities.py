@@ -22,12 +22,12 @@ def cluster(monkeypatch):
     return cluster
 
 
-@pytest.mark.parametrize("max_count", [1, 0], ids=["within_its_limit", "flooding"])
-def test_a_new_leak_is_derived_first_unless_its_sensor_floods(cluster, monkeypatch, max_count):
-    monkeypatch.setattr(update_priorities, "MAX_NEW_REPORT_COUNT", max_count)
+@pytest.mark.parametrize("max_weight", [11, 10], ids=["within_its_limit", "flooding"])
+def test_a_new_leak_is_derived_first_unless_its_sensor_floods(cluster, monkeypatch, max_weight):
+    monkeypatch.setattr(update_priorities, "MAX_LIGHT_WEIGHT", max_weight)
     cluster.report_nights(LAST_SENSOR, "LLL")
     cluster.scheduler.run_for(STEP_DELAY_S)
-    assert (cluster.get_alarm(LAST_SENSOR) is not None) == bool(max_count)
+    assert (cluster.get_alarm(LAST_SENSOR) is not None) == (max_weight >= 11)
 
 
 def test_new_labels_take_turns_with_the_other_sensors(cluster):

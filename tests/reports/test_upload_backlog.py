@@ -5,6 +5,7 @@ import random
 import pytest
 
 from maskvote.protocol.keys import get_gateway_name
+from maskvote.protocol.report_backhaul import ReportUpload
 from tests.reports.report_harness import ReportCluster, create_report, restart_machines
 
 ONE_WAY_DELAY_S, TIMEOUT_S = 0.15, 15
@@ -111,3 +112,16 @@ def test_a_backlog_loses_no_acknowledged_batch_through_power_cuts_and_lost_cloud
         machine.boot()
     for sensor in (0, 2):
         cluster.wait_for_numbers(range(counts[sensor]), sensor, BACKLOG_TIMEOUT_S)
+
+
+def test_a_new_leak_precedes_the_urgent_reports_of_a_sensor_that_floods():
+    cluster, uploads = ReportCluster(), []
+    delay_upload_steps(cluster, 30)
+    observe_message = cluster.backhaul.on_send
+    cluster.backhaul.on_send = lambda name, message: (observe_message(name, message), uploads.append(message))
+    for number in range(0, 192, 64):
+        cluster.submit_report(create_report(number, 64, score_bin=LOUD_BIN), sensor=2)
+    submit_nights(cluster, [LOUD_BIN] * 3)
+    cluster.scheduler.run_for(2)
+    upload = next(message for message in uploads if isinstance(message, ReportUpload) and message.is_urgent)
+    assert [report.sensor for report in upload.reports[:4]] == [0, 0, 0, 2]

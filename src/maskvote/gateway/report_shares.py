@@ -28,9 +28,13 @@ class ReportShares:
         )
         self._repaid_times_s[sensor] = start_s + duration_s
 
-    def is_exceeded(self, sensor: int) -> bool:
+    def get_recent_weight(self, sensor: int) -> float:
+        """Return the weight of the sensor's reports that its share has yet to cover."""
         now_s = self._clock.get_time_s()
-        return (self._repaid_times_s.get(sensor, now_s) - now_s) * WEIGHT_PER_SECOND > BURST_WEIGHT
+        return max(0.0, self._repaid_times_s.get(sensor, now_s) - now_s) * WEIGHT_PER_SECOND
+
+    def is_exceeded(self, sensor: int) -> bool:
+        return self.get_recent_weight(sensor) > BURST_WEIGHT
 
     def is_refused(self, sensor: int) -> bool:
         """Only a sensor beyond its share is refused, so a cloud node can pause no other."""

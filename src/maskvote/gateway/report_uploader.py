@@ -13,6 +13,7 @@ from maskvote.gateway.contacts import ContactLog
 from maskvote.gateway.report_queue import ReportQueue
 from maskvote.protocol.report_backhaul import (
     CONTACT_ROW,
+    MAX_LIGHT_WEIGHT,
     MAX_UPLOAD_CONTACT_COUNT,
     MAX_UPLOAD_REPORT_COUNT,
     ForwardedReport,
@@ -97,6 +98,10 @@ class ReportUploader:
         if self._queue.is_urgent(sensor):
             turns = self._alarms if self._queue.shares.is_exceeded(sensor) else self._new_alarms
             turns.sensors[sensor] = None
+            if (
+                self._queue.shares.get_recent_weight(sensor) <= MAX_LIGHT_WEIGHT
+            ):  # It precedes those that flood.
+                turns.sensors.move_to_end(sensor, last=False)
             self._schedule_upload(self._urgent, URGENT_DELAY_S)
 
     def add_contact(self, sensor: int, is_device_changed: bool) -> None:

@@ -14,6 +14,8 @@ MAX_UPLOAD_REPORT_COUNT, MAX_UPLOAD_CONTACT_COUNT = 32, 512
 MAX_REPORT_SIZE_BYTES = 4096
 STATUS_SIZE_BYTES = 52
 ARRIVAL_PROOF_SIZE_BYTES = 8
+# A sensor whose recent reports have at most this weight in all does not flood: 7 reports of one batch.
+MAX_LIGHT_WEIGHT = 64
 MAX_TIME_S = 2**32 - 61  # so that a time that is rounded up to a minute has 32 bits
 MAX_CLOCK_DIFFERENCE_S = 60  # of two clocks that agree
 

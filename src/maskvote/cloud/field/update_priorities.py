@@ -6,10 +6,10 @@ After an outage or a restore the whole fleet is queued, which takes hours at ful
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
 
+from maskvote.protocol.report_backhaul import MAX_LIGHT_WEIGHT
 from maskvote.runtime.host import Clock
 
-# A tampered sensor can make every report suspect, so only this many per interval go first.
-MAX_NEW_REPORT_COUNT, COUNT_INTERVAL_S = 8, 3600.0
+COUNT_INTERVAL_S = 3600.0  # in which a sensor's reports go first up to MAX_LIGHT_WEIGHT
 
 SensorQueue = OrderedDict[int, None]
 
@@ -23,20 +23,22 @@ class UpdatePriorities:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._new, self._suspect, self._labelled = SensorQueue(), SensorQueue(), SensorQueue()
-        self._new_counts: Counter[int] = Counter()  # by sensor, in this interval
+        self._new_weights: Counter[int] = Counter()  # by sensor, in this interval
         self._interval_end_s, self._turn = 0.0, 0
 
     @property
     def has_new_reports(self) -> bool:
         return bool(self._new)
 
-    def add_suspect_sensor(self, sensor: int, is_new: bool) -> None:
+    def add_suspect_sensor(self, sensor: int, new_weight: int) -> None:
+        """`new_weight` is that of MergedReports. A sensor with much of it floods, and gets no priority."""
         if (now_s := self._clock.get_time_s()) >= self._interval_end_s:
-            self._new_counts, self._interval_end_s = Counter(), now_s + COUNT_INTERVAL_S
-        if not is_new:
+            self._new_weights, self._interval_end_s = Counter(), now_s + COUNT_INTERVAL_S
+        if not new_weight:
             self._suspect[sensor] = None
-        elif self._new_counts[sensor] < MAX_NEW_REPORT_COUNT:
-            self._new_counts[sensor] += 1
+            return
+        self._new_weights[sensor] += new_weight
+        if self._new_weights[sensor] <= MAX_LIGHT_WEIGHT:
             self._new[sensor] = None
 
     def add_labelled_sensors(self, sensors: Iterable[int]) -> None:

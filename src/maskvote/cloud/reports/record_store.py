@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
+from typing import NamedTuple
 
 import msgspec
 
@@ -47,6 +48,13 @@ TIMER_TOLERANCE_S = 0.001  # by which a timer may fire early
 _Report = tuple[AdmittedReport, Report | None]  # The second saves decoding the first again.
 
 
+class MergedReports(NamedTuple):
+    """Whether a batch is suspect, and the weight of the reports that no backlog has held up."""
+
+    is_suspect: bool
+    new_weight: int
+
+
 class _DeferredRow(msgspec.Struct, frozen=True, array_like=True):
     """`reports` is an encoded list of AdmittedReports, which `gateways` have forwarded."""
 
@@ -68,7 +76,7 @@ class RecordTable(ReplicatedTable):
     """Invariant: an admitted report is in its sensor's record, or in that sensor's row of DEFERRED_TABLE.
 
     `on_loss(sensor)` follows the deletion of a damaged row of that table. After a merge of reports,
-    `on_reports(sensor, is_suspect, is_new)` follows the listeners, and `on_conflict(sensor, journal_id)` says
+    `on_reports(sensor, merged)` follows the listeners, and `on_conflict(sensor, journal_id)` says
     that the sensor has continued that journal from an old disk.
     """
 
@@ -77,7 +85,7 @@ class RecordTable(ReplicatedTable):
         migrate_table(host.store, DEFERRED_TABLE)
         self.on_loss: Callable[[int], object] = lambda sensor: None
         self.on_conflict: Callable[[int, bytes], object] = lambda sensor, journal_id: None
-        self.on_reports: Callable[[int, bool, bool], object] = lambda sensor, is_suspect, is_new: None
+        self.on_reports: Callable[[int, MergedReports], object] = lambda sensor, merged: None
         self._backlogs: dict[int, _Backlog] = {}  # by sensor
         # A sensor with a backlog is in one of these: a heap by time, or due and awaiting LARGE_RECORD_SHARE.
         self._due_times: list[tuple[float, int]] = []
@@ -158,9 +166,12 @@ class RecordTable(ReplicatedTable):
             self._repaid_times_s[sensor] = start_s + fact_count * SECONDS_PER_FACT / SENSOR_SHARE
         self.replace_row(sensor, held, value)
         has_suspect_batch = any(is_suspect(batch) for _, report in decoded for batch in report.batches)
-        self.on_reports(
-            sensor, has_suspect_batch, latest.arrival_s - latest.forwarded.received_s < MAX_NEW_AGE_S
+        new_weight = sum(
+            compute_report_weight(len(report.batches))
+            for admitted, report in decoded
+            if admitted.arrival_s - admitted.forwarded.received_s < MAX_NEW_AGE_S
         )
+        self.on_reports(sensor, MergedReports(has_suspect_batch, new_weight))
         return fact_count
 
     def _merge_backlog(self, sensor: int) -> int:
