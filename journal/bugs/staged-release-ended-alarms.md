@@ -10,6 +10,8 @@ stopped.
 **Fix.** For a sensor whose latest scores come from a staged or stopped release, the rule is provisional: it starts alarms, and ends none. Such scores
 also make no night quiet for a closure.
 
+The first fix knew only the stages in the node's own log. An independent test of it cut a node from its peers, which then ended the alarms. A release above the deployed one now counts as staged.
+
 **Cost.** While a stage lasts, its sample's alarms do not end, and its repairs are not confirmed.
 
 **Test.** `tests/field/test_release_origins.py`.

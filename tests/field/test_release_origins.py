@@ -34,19 +34,18 @@ def stage_release(cluster):
     return cluster.state.releases.staged_release.number
 
 
-def rescore_as_quiet(cluster, release_number):
+def report_quiet_scores(cluster, release_number):
     script = cluster.scripts[0]
     script.release = release_number
     script.batches[-2:] = [replace(batch, score_bin=104, positive_count=0) for batch in script.batches[-2:]]
     cluster.run_fetch(0, 0)
-    cluster.wait_until_settled()
 
 
 @pytest.mark.parametrize("is_approved", [False, True])
 def test_a_staged_release_ends_an_alarm_only_once_it_is_deployed(cluster, is_approved):
     cluster.report_nights(0, "LLLFF")
     number, deployed_number = stage_release(cluster), cluster.state.release.number
-    rescore_as_quiet(cluster, number)
+    report_quiet_scores(cluster, number)
     assert cluster.list_history() == ["1 leak"]
     cluster.run_command(
         commands.ApproveRelease(number) if is_approved else commands.RollBack(deployed_number)
@@ -56,9 +55,24 @@ def test_a_staged_release_ends_an_alarm_only_once_it_is_deployed(cluster, is_app
     assert cluster.list_history() == ["1 leak", *["1 clear"] * is_approved]
 
 
+def test_a_node_whose_log_lacks_the_stage_ends_no_alarm_by_its_scores(cluster):
+    cluster.report_nights(0, "LLLFF")
+    follower = next(cloud for cloud in cluster.clouds if cloud is not cluster.find_leader())
+    peers = [cloud.name for cloud in cluster.clouds if cloud is not follower]
+    links = [link for name in peers for link in ((name, follower.name), (follower.name, name))]
+    cluster.backhaul.block_links(links)
+    cluster.scheduler.run_for(20)
+    number = stage_release(cluster)
+    report_quiet_scores(cluster, number)
+    assert cluster.read_nights(cluster.clouds.index(follower), 0)[-1][1] < 0
+    cluster.backhaul.unblock_links(links)
+    cluster.wait_until_settled()
+    assert [cluster.list_history(cloud=cloud) for cloud in range(3)] == [["1 leak"]] * 3
+
+
 def test_a_staged_release_causes_no_no_leak_label(cluster):
     cluster.report_nights(0, "LLLFF")
-    rescore_as_quiet(cluster, stage_release(cluster))
+    report_quiet_scores(cluster, stage_release(cluster))
     cluster.close_alarms("0-1", repaired=format_day(-2, 14))
     assert [label for label, _, _ in cluster.list_ranges()] == ["leak"]
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from maskvote.cloud.dispatch.alarm_keys import select_alarm_events
 from maskvote.cloud.field.alarm_events import AlarmEvent, Cause
+from maskvote.cloud.field.release_origins import UndeployedReleases
 from maskvote.cloud.field.sensor_nights import SensorNights
 from maskvote.field.nights import THRESHOLD_BIN, AlarmRule, AlarmState, Night
 from maskvote.protocol.field_messages import MAX_TIME_S
@@ -26,7 +27,7 @@ class AlarmFacts(NamedTuple):
     settled_count: int
     next_start_s: int
     quiet_bin: int
-    undeployed_releases: list[int]
+    undeployed_releases: UndeployedReleases
 
     @property
     def start_s(self) -> int:
@@ -62,7 +63,7 @@ class AlarmFacts(NamedTuple):
         return [n for n in self.nights if start_s <= get_last_clip_s(n) and n.time_s < stop_s]
 
     def is_quiet(self, night: Night) -> bool:
-        is_trusted = not night.is_uncertain and night.release not in self.undeployed_releases
+        is_trusted = not night.is_uncertain and not self.undeployed_releases.has_number(night.release)
         return is_trusted and night.score_bin <= self.quiet_bin
 
     def is_loud(self, night: Night) -> bool:
@@ -77,7 +78,7 @@ def collect_facts(
     sensor_events: list[AlarmEvent],
     history: SensorNights,
     rule: AlarmRule,
-    undeployed_releases: list[int],
+    undeployed_releases: UndeployedReleases,
 ) -> AlarmFacts:
     """Every night that could be part of a run that starts an alarm under `rule` is loud."""
     later_events = select_alarm_events(sensor_events, key + 1)

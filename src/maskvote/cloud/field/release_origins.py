@@ -3,6 +3,9 @@
 import math
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.model.mask import compute_mask_hash
 from maskvote.protocol.entries import EntryRecord, decode_record
@@ -18,18 +21,34 @@ class TrainingEnd(NamedTuple):
     time_s: float = 0.0
 
 
-def list_undeployed_releases(state: ClusterState) -> list[int]:
-    """Return the numbers of the staged release, and of the recent ones whose stage has stopped."""
+class UndeployedReleases(NamedTuple):
+    """The releases that may only have been staged: `numbers`, and all from `first_later_number` on.
 
-    def list_numbers() -> list[int]:
-        records, staged = _read_recent_records(state), state.releases.staged_release
-        numbers = [
+    The later ones are staged now, or missing from this node's log, since reports can overtake it.
+    """
+
+    numbers: list[int]
+    first_later_number: int
+
+    def has_number(self, number: int) -> bool:
+        return number >= self.first_later_number or number in self.numbers
+
+    def select_numbers(self, numbers: NDArray[np.uint32]) -> NDArray[np.bool_]:
+        return np.asarray((numbers >= self.first_later_number) | np.isin(numbers, self.numbers))
+
+
+def find_undeployed_releases(state: ClusterState) -> UndeployedReleases:
+    """A release that a restore has discarded counts as deployed, since the fleet may keep it for long."""
+
+    def find_releases() -> UndeployedReleases:
+        deployed_number, records = state.release.number if state.release else 0, _read_recent_records(state)
+        staged = {
             number for number, record in records.items() if record.staged_release and not record.release
-        ]
-        deployed_number = state.release and state.release.number
-        return sorted({*numbers, *([staged.number] if staged else [])} - {deployed_number})
+        }
+        first_later_number = max(deployed_number + 1, state.releases.min_number)
+        return UndeployedReleases(sorted(staged - {deployed_number}), first_later_number)
 
-    return state.compute_cached("undeployed_releases", ["releases"], list_numbers)
+    return state.compute_cached("undeployed_releases", ["releases"], find_releases)
 
 
 def find_training_end(state: ClusterState) -> TrainingEnd:
