@@ -144,10 +144,10 @@ def _estimate_delay_s(earlier_dates: list[BatchDate], earliest_s: int, estimate_
 
     A batch at an unusual time of day moves to the first usual one that has no batch, if its bounds allow.
     """
-    times_s = [date.time_s for date in earlier_dates]
-    if not times_s or any(
-        (estimate_s - time_s + SCHEDULE_JITTER_S) % DAY_S <= 2 * SCHEDULE_JITTER_S for time_s in times_s
-    ):
+    for date in reversed(earlier_dates):
+        if (estimate_s - date.time_s + SCHEDULE_JITTER_S) % DAY_S <= 2 * SCHEDULE_JITTER_S:
+            return 0
+    if not (times_s := [date.time_s for date in earlier_dates]):
         return 0
     first_s = max(earliest_s - SCHEDULE_JITTER_S, times_s[-1] + SCHEDULE_JITTER_S)
     scheduled_s = first_s + min((time_s - first_s) % DAY_S for time_s in times_s)

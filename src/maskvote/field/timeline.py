@@ -38,7 +38,7 @@ def _get_min_duration_s(start: Stamp, end: Stamp) -> int:
     """Return a lower bound of `end` less `start`. Unless they share a boot, `end` must be the later one."""
     if start.boot != end.boot:
         return 0
-    duration_s = _get_duration_s(start, end)
+    duration_s = (end.minutes - start.minutes) * MINUTE_S
     return duration_s - abs(duration_s) // DRIFT_DIVISOR
 
 
@@ -56,6 +56,7 @@ class Timeline:
         receipt_times_s: Mapping[Stamp, int] = {},
     ) -> None:
         self._now_s = now_s
+        self._dates: dict[Stamp, tuple[int, int, int]] = {}
         self._token_stamps, self._earliest_s = [stamp for stamp, _ in tokens], [time for _, time in tokens]
         self._stamps, self._latest_s = [stamp for stamp, _ in arrivals], [time for _, time in arrivals]
         for index in range(1, len(tokens)):
@@ -92,9 +93,13 @@ class Timeline:
 
     def date_stamp(self, stamp: Stamp) -> tuple[int, int, int]:
         """Return the earliest, the estimated and the latest time of `stamp`."""
-        latest_s = self._get_latest_s(stamp)
-        earliest_s = min(self._get_earliest_s(stamp), latest_s)
-        return earliest_s, min(max(self._interpolate_time_s(stamp), earliest_s), latest_s), latest_s
+        if stamp not in self._dates:  # One batch or scan often starts where the previous one ends.
+            index = bisect_left(self._stamps, stamp)
+            latest_s = self._get_latest_s(stamp, index)
+            earliest_s = min(self._get_earliest_s(stamp), latest_s)
+            estimate_s = min(max(self._interpolate_time_s(stamp, index), earliest_s), latest_s)
+            self._dates[stamp] = earliest_s, estimate_s, latest_s
+        return self._dates[stamp]
 
     def date_scan(self, stamp: Stamp, clock_s: int = 0) -> ScanTime:
         """Also trust the planned sleeps, if they add up from the last token to the next arrival.
@@ -138,27 +143,27 @@ class Timeline:
         return False
 
     def _get_earliest_s(self, stamp: Stamp) -> int:
-        stamps, earliest_s = self._token_stamps, 0
+        """Use the previous token, and the next one of the same boot. Stamps are rounded by a minute."""
+        stamps, times_s = self._token_stamps, self._earliest_s
         stop = bisect_right(stamps, stamp)
-        for index in (stop - 1, stop):
-            if 0 <= index < len(stamps) and stamps[index].boot <= stamp.boot:
-                duration_s = _get_min_duration_s(stamps[index], stamp) - MINUTE_S  # Stamps are rounded.
-                earliest_s = max(earliest_s, self._earliest_s[index] + duration_s)
-        return earliest_s
+        earliest_s = times_s[stop - 1] + _get_min_duration_s(stamps[stop - 1], stamp) if stop else 0
+        if stop < len(stamps) and stamps[stop].boot == stamp.boot:
+            earliest_s = max(earliest_s, times_s[stop] + _get_min_duration_s(stamps[stop], stamp))
+        return max(earliest_s - MINUTE_S, 0)
 
-    def _get_latest_s(self, stamp: Stamp) -> int:
-        stamps, latest_s = self._stamps, self._now_s
-        start = bisect_left(stamps, stamp)
-        for index in (start - 1, start):
-            if 0 <= index < len(stamps) and stamps[index].boot >= stamp.boot:
-                duration_s = _get_min_duration_s(stamp, stamps[index]) - MINUTE_S
-                latest_s = min(latest_s, self._latest_s[index] - duration_s)
+    def _get_latest_s(self, stamp: Stamp, index: int) -> int:
+        """Use the arrival at `index`, which is the next one, and the previous one of the same boot."""
+        stamps, times_s, latest_s = self._stamps, self._latest_s, self._now_s
+        if index < len(stamps):
+            latest_s = min(latest_s, times_s[index] - _get_min_duration_s(stamp, stamps[index]) + MINUTE_S)
+        if index and stamps[index - 1].boot == stamp.boot:
+            duration_s = _get_min_duration_s(stamp, stamps[index - 1])
+            latest_s = min(latest_s, times_s[index - 1] - duration_s + MINUTE_S)
         return max(latest_s, 0)
 
-    def _interpolate_time_s(self, stamp: Stamp) -> int:
+    def _interpolate_time_s(self, stamp: Stamp, index: int) -> int:
         """Sleeps that ended early shrink in proportion. Time without power is divided among the boots."""
         stamps, times_s = self._stamps, self._estimates_s
-        index = bisect_left(stamps, stamp)
         if index == len(stamps):
             return self._now_s
         after = stamps[index]
