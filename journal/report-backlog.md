@@ -9,7 +9,11 @@ A run [on separate machines](multi-machine.md) ended with about 145 acknowledged
 I repeated the situation on real processes: 2,000 sensors with 72 nights in the cloud, 48,000 reports of 16 days in three gateways' queues, and a round trip of 100 ms. Sensors sent about 2,400
 more reports meanwhile, and a cloud node and a gateway were killed three times. Once the cursors stood still, each node's database was compared with the queued and the acknowledged batches.
 
-TABLE
+| One run each, on a heavily shared machine | 0.4.0 | Now |
+|---|---|---|
+| Batches that a node lacks, of 33,459 | 0 | 0 |
+| Until all three nodes had read all queues | 792 s | 272 s |
+| From a new leak's receipt to its listing, 12 times | 1.6 to 19.4 s | 1.0 to 2.3 s |
 
 That run's record is gone, so its own 145 batches cannot be checked. But the same code loses none in the same situation, and needs far longer than that run lasted.
 A deterministic test adds power cuts and lost cloud disks.

@@ -30,4 +30,12 @@ Only the chosen one was built.
 
 ## Results
 
-RESULTS
+Both ran on real processes, on a machine with about twice as many runnable threads as cores.
+
+One sensor filled its record within its budget, and then sent 150 small reports. A report cost 3 times an ordinary one's CPU, against 21 times before.
+
+500 of 5,000 sensors sent 300 loud reports of 64 batches a second, as much as about 6,500 sensors' budgets allow. In the first version, each sensor's first 8 reports had priority,
+and the first two new leaks took 42 and 13 s. Priority now ends at a weight, which one such report exceeds: 11 leaks then took 1.3 to 2.7 s. There was no election.
+The nodes stayed busy throughout, and the gateways refused over half of the flood. 20,000 such sensors in a fleet of 200,000 were not run.
+
+Still open: a node that returns from an outage merges its peers' large records without this pacing, and one derivation of a full record takes 0.1 to 0.2 s.

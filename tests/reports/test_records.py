@@ -193,3 +193,15 @@ def test_a_malformed_record_raises_value_error_or_can_be_read_and_merged(seed):
         record.list_journals(includes_archive=True)
         record.find_previous_scores(1)
         Record(merge_records(valid, data))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
+def test_the_abandoned_journal_of_a_restored_sensor_keeps_its_nights():
+    """The image is from day 0. The sensor reuses boot 2 on day 24, and only then starts a new journal."""
+    record, days = Record(), [0, 1, 2, 3, 24]
+    for number, boot, day in zip([0, 1, 2, 3, 1], [1, 2, 3, 4, 2], days, strict=True):
+        stamp, time_s = Stamp(boot, 3000 if day == 24 else 1440 * day), START_S + 86400 * day
+        batches = (Batch(BatchSource.STAMPS, stamp, stamp, 1),)
+        record.add_report(Report(b"jid", stamp, 0, number, batches, HeldToken(b"", stamp)), time_s, time_s)
+    _, dates = record.list_journals()[0].date_batches(load_calendar(), time_s)
+    assert sorted(date.night - dates[0].night for date in dates) == days
