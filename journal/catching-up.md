@@ -11,14 +11,14 @@ peer's state, its commit index and its gateways' cursors at the request. Later c
 | State | Meaning | The node may |
 |---|---|---|
 | Incomplete (stored) | Its disk started empty, or the log was restored since | Serve the log. It leaves the gateways' queues unread for up to an hour |
-| Complete (stored) | It has been current, but has restarted, or was paused or without a live peer for 5 s | Derive and list alarms as not current, if it has been current since its boot and has heard no current peer for 5 s |
+| Complete (stored) | It has been current, but has restarted, or was paused or without a live peer for 5 s, by its own clock or a current peer's | Derive and list alarms as not current, if it has been current since its boot and has heard no current peer for 5 s |
 | Current | One of the conditions below holds | Everything |
 
 A node becomes current after:
 
 1. a pass over a current peer;
 2. passes over both peers, since no other copy exists, unless all three are incomplete and the log awaits a backup's pages; or
-3. a pass over its only peer, if one of the two is complete, and the third has had no session for 15 s.
+3. a pass over its only peer, if one of the two is complete, and the third has been awaited for 15 s. A third node that is current, or whose pass has begun, is awaited for as long as it is connected.
 
 A current follower takes over from a leader that is not. A backup also needs a new pass over every live peer, since a report counts as saved on any one node.
 
@@ -35,6 +35,14 @@ A current follower takes over from a leader that is not. A backup also needs a n
 | Clear the flag once the log has started from its genesis | A node that is wiped before the first entry sees the same log. The node that accepts `bootstrap` clears it, and tells its peers until it is first current |
 
 All were rejected by reasoning, and not built. The cases are tests in `tests/reports/test_catch_up.py`.
+
+An independent test of the first version found two faults. A node that a hypervisor had paused with its clocks [stayed current](bugs/suspended-node-stays-current.md), and one that ended during each start
+[blocked the other two](bugs/restarting-node-blocks-catch-up.md).
+
+## Cost
+
+With 100,000 sensors, while the gateways delivered two mornings on busy cores, a restarted follower refused to list alarms for 10 s, and a backup took 38 s, most of it for its passes. Each ran once.
+The other two nodes answer meanwhile. At 200,000 sensors and without that load, an empty node took 26 to 39 s, and a backup 4 to 25 s.
 
 ## What remains
 

@@ -85,6 +85,8 @@ def test_restore_continues_its_upload_joins_its_merge_and_refuses_without_change
     assert committed.are_reports_pending
     cluster.wait_for_status(lambda status: "restore FILE --after-disk-loss" in status.advice)
 
+    assert restore_client.find_unfinished_restore(cluster.client, bytes(32), options.pages_hash) is None
+
     paths, send_to_node = [], restore_client.ApiClient.send_to_node
 
     def record_request(client, address, request, timeout_s):

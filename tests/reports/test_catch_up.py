@@ -191,3 +191,33 @@ def test_a_new_cluster_starts_without_the_node_that_accepted_the_bootstrap():
         gateway.boot()
     for cloud in cluster.clouds[1:]:
         wait_until_current(cluster, cloud, catch_up.RECONNECT_TIMEOUT_S + 5)
+
+
+@pytest.mark.parametrize("duration_s", [7, 30])
+def test_a_node_whose_clocks_stopped_learns_of_its_absence_from_its_peers(monkeypatch, duration_s):
+    cluster = create_cluster()
+    cloud = cluster.clouds[2]
+    monkeypatch.setattr(cloud.node.reports.catch_up, "_check_absence", lambda: None)
+    cloud.pause()
+    add_cloud_report(cluster, 0, 1)
+    cluster.scheduler.run_for(duration_s)
+    block_rows(monkeypatch, cloud)
+    cloud.resume()
+    cluster.scheduler.run_for(3)
+    assert not cloud.node.reports.is_synchronized
+    assert all(peer.node.reports.is_current for peer in cluster.clouds[:2])
+
+
+def test_a_node_that_ends_during_each_start_blocks_no_other(monkeypatch):
+    cluster = create_cluster()
+    failing = cluster.clouds[2]
+    failing.kill()
+    restart_machines(*cluster.clouds[:2])
+    for _ in range(int(catch_up.RECONNECT_TIMEOUT_S) // 3 + 2):
+        with monkeypatch.context() as patches:
+            patches.setattr(service.ReportService, "_load_tables", lambda _: None)
+            failing.boot()
+        cluster.scheduler.run_for(2)
+        failing.kill()
+        cluster.scheduler.run_for(1)
+    assert all(cloud.node.reports.is_current for cloud in cluster.clouds[:2])

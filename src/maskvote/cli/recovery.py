@@ -112,12 +112,13 @@ def restore_log(session: ChangeSession, authority: Path | None, file: BackupFile
     if is_key_set_valid(issuer.anchor, backup.read_topology().key_set):
         topology = adopt_cloud_registry(backup.read_topology(), issuer.anchor, clouds)
         key_set = sign_later_keys(issuer, topology, client.node_identities.values())
+    head_hash, pages_hash = backup.snapshot.head.hash, b"" if file is None else file.pages_hash
     options = RestoreOptions(
         clouds=clouds,
-        head_hash=backup.snapshot.head.hash,
+        head_hash=head_hash,
         key_set=key_set,
-        pages_hash=b"" if file is None else file.pages_hash,
-        joined_index=None if file is None else find_unfinished_restore(client, file.pages_hash),
+        pages_hash=pages_hash,
+        joined_index=find_unfinished_restore(client, head_hash, pages_hash),
     )
     commit_recovery(session, options, "The log is restored.", authority, file)
 

@@ -232,6 +232,10 @@ class CopyStatus(_Message, frozen=True, tag=141):
     is_new: bool
 
 
+class AbsenceNotice(_Message, frozen=True, tag=149):
+    """The sender is current, and has long missed the receiver, whose clocks may have stopped."""
+
+
 class PassRequest(_Message, frozen=True, tag=142):
     """Asks for all changed digests, and then a PassMarker."""
 
@@ -263,7 +267,7 @@ class ClockProof(_Message, frozen=True, tag=113):
 
 
 ReplicationMessage = BucketDigests | DigestReceipt | BucketRequest | BucketRows
-CatchUpMessage = CopyStatus | PassRequest | PassMarker
+CatchUpMessage = CopyStatus | AbsenceNotice | PassRequest | PassMarker
 CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage | CatchUpMessage
 UploadMessage = UploadRequest | UploadReceipt | LabelledSensors | PausedSensors | JournalConflict
 GatewayReportRequest = ClockRequest | TimeToken | UploadMessage | LabelPages | ClockProof

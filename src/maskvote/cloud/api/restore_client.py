@@ -86,10 +86,12 @@ def open_backup(path: Path) -> Iterator[BackupFile]:
         yield BackupFile(file, path)
 
 
-def find_unfinished_restore(client: ApiClient, pages_hash: bytes) -> int | None:
-    """Return the entry of a committed restore that still awaits these pages."""
-    answers = _fetch_progress(client, {}).values() if pages_hash else ()
-    return next((answer.restore_index for answer in answers if answer.pending_hash == pages_hash), None)
+def find_unfinished_restore(client: ApiClient, head_hash: bytes, pages_hash: bytes) -> int | None:
+    """Return the entry of a committed restore of this backup that still awaits its pages."""
+    for answer in _fetch_progress(client, {}).values() if pages_hash else ():
+        if (answer.head_hash, answer.pending_hash) == (head_hash, pages_hash):
+            return answer.restore_index
+    return None
 
 
 def upload_pages(

@@ -17,6 +17,7 @@ from maskvote.cloud.reports.pending_reports import get_pending_reports
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
 from maskvote.protocol.report_backhaul import (
+    AbsenceNotice,
     CatchUpMessage,
     CopyState,
     CopyStatus,
@@ -33,7 +34,8 @@ COPY_TABLE = "report_copy"
 MAX_ABSENCE_S = 5.0
 # An outdated node derives no alarms until it has heard no current peer for this long.
 CURRENT_PEER_TIMEOUT_S = 5.0
-# A peer that disconnects during a pass may have the only current copy, and is awaited for this long.
+# The third node may have the only current copy, and is awaited for this long. Only the disconnection of a
+# current one starts the time again, so that a node which ends during each start blocks no other.
 RECONNECT_TIMEOUT_S = 15.0
 # A current node takes over from an outdated leader after this long, times one more than its own index.
 TAKEOVER_DELAY_S, TAKEOVER_INTERVAL_S = 1.0, 10.0
@@ -55,6 +57,7 @@ class _StoredCopy(msgspec.Struct, frozen=True):
 class _Session:
     status: CopyStatus | None = None  # the peer's latest
     sent_status: CopyStatus | None = None
+    is_absence_sent: bool = False
     request: PassRequest | None = None  # the peer's, until the tables are loaded
     unsent_marker: PassMarker | None = None  # the answer to it, until the digests are announced
     pass_number: int = 0  # of this node's latest request
@@ -90,6 +93,7 @@ class CatchUp:
         self._is_new, self._request_count = False, 0
         self._tick_s = self._live_peer_s = self._current_leader_s = host.clock.get_time_s()
         self._current_peer_s = self._takeover_s = -math.inf
+        self._boot_s, self._live_times_s = self._tick_s, dict[str, float]()  # by peer
 
     @property
     def is_complete(self) -> bool:
@@ -155,8 +159,10 @@ class CatchUp:
         self.update_state()
 
     def handle_disconnect(self, peer: str) -> None:
-        if self._sessions.pop(peer, None) is not None:
-            self._reconnect_deadlines_s[peer] = self._host.clock.get_time_s() + RECONNECT_TIMEOUT_S
+        if (session := self._sessions.pop(peer, None)) is not None:
+            if self._read_state(session.status) is CopyState.CURRENT:
+                self._reconnect_deadlines_s.pop(peer, None)
+            self._await_peer(peer)
 
     def handle_message(self, peer: str, message: CatchUpMessage) -> None:
         session = self._sessions[peer]
@@ -165,6 +171,9 @@ class CatchUp:
                 session.status = message
                 if message.is_new and self._log.commit_index == 0:
                     self.mark_complete()
+            case AbsenceNotice():
+                self._current_peer_s = self._host.clock.get_time_s()
+                self._mark_outdated()
             case PassRequest():
                 session.request = message
             case PassMarker() if message.request_id == session.request_id:
@@ -195,9 +204,17 @@ class CatchUp:
                 session.sent_status = status
                 self._host.send(peer, status)
             if self._log.is_peer_live(peer):
-                self._live_peer_s = now_s
+                self._live_peer_s = self._live_times_s[peer] = now_s
+                session.is_absence_sent = False
                 if self._read_state(session.status) is CopyState.CURRENT:
                     self._current_peer_s = now_s
+            elif self._is_current and not session.is_absence_sent:
+                session.is_absence_sent = now_s > self._live_times_s.get(peer, self._boot_s) + MAX_ABSENCE_S
+                if session.is_absence_sent:
+                    self._host.send(peer, AbsenceNotice())
+
+    def _await_peer(self, peer: str) -> None:
+        self._reconnect_deadlines_s.setdefault(peer, self._host.clock.get_time_s() + RECONNECT_TIMEOUT_S)
 
     def _read_state(self, status: CopyStatus | None) -> CopyState:
         is_comparable = status is not None and status.incarnation == self._log.incarnation_counter
@@ -211,9 +228,12 @@ class CatchUp:
         if is_resumed:
             self._tick_s = self._current_peer_s = now_s  # The sessions need time to open again.
         if is_resumed or is_isolated or self._incarnation != self._log.incarnation_counter:
-            self._is_current, self._evidence = False, {}
             self._incarnation, self._live_peer_s = self._log.incarnation_counter, now_s
-            self._pass_number = self._min_pass_number = self._pass_number + 1
+            self._mark_outdated()
+
+    def _mark_outdated(self) -> None:
+        self._is_current, self._evidence, self._reconnect_deadlines_s = False, {}, {}
+        self._pass_number = self._min_pass_number = self._pass_number + 1
 
     def _answer_request(self, peer: str, session: _Session) -> None:
         """The marker's status and cursors are no newer than the digests that precede it."""
@@ -245,6 +265,7 @@ class CatchUp:
             session.request_id = self._log.boot_id + self._request_count.to_bytes(8)
             self._host.send(peer, PassRequest(session.request_id, needs_cursors=not self.is_complete))
             if not self._is_current:
+                self._await_peer(peer)
                 self._host.record_event("reports_catching_up", peer=peer, is_complete=self.is_complete)
 
     def _has_sufficient_evidence(self) -> bool:
@@ -256,7 +277,10 @@ class CatchUp:
             return has_complete_copy or get_pending_reports(self._state) is None
         now_s = self._host.clock.get_time_s()
         awaited = {peer for peer, deadline_s in self._reconnect_deadlines_s.items() if now_s < deadline_s}
-        return has_complete_copy and awaited.union(self._sessions) <= self._evidence.keys()
+        for peer, session in self._sessions.items():
+            if session.marker is not None or self._read_state(session.status) is CopyState.CURRENT:
+                awaited.add(peer)
+        return has_complete_copy and awaited <= self._evidence.keys()
 
     def _replace_outdated_leader(self) -> None:
         """Only the leader handles dispatch commands and signs labels, and both need current tables."""

@@ -8,10 +8,14 @@ PENDING_REPORTS_PART = "pending_reports"
 
 
 class PendingReports(msgspec.Struct, frozen=True):
-    """`pages_hash` identifies the backup's pages. Only the first `sensor_count` sensors' rows apply."""
+    """`pages_hash` identifies the backup's pages. Only the first `sensor_count` sensors' rows apply.
+
+    `head_hash` is that of the backup's last entry, since two backups may differ in their logs alone.
+    """
 
     pages_hash: bytes = b""
     sensor_count: int = 0
+    head_hash: bytes = b""
 
 
 def get_pending_reports(state: ClusterState) -> PendingReports | None:

@@ -170,7 +170,7 @@ class ReportService:
                 self._host.send(peer, self._build_clock_proof(message))
             case messages.TokenKey():
                 self._tokens.set_key(index, message.key)
-            case messages.CopyStatus() | messages.PassRequest() | messages.PassMarker():
+            case _ if isinstance(message, messages.CatchUpMessage):
                 self.catch_up.handle_message(peer, message)
                 self._update_copy_state()
             case _:

@@ -141,7 +141,6 @@ class Recoverer:
             finish_request(index)
             return
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
-        restored_hash = self.unused_pages_hash if backup is None else pages_hash
         if restored := backup or self.find_unused_backup():
             self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
             self._refused_gateways, self.request_peers = set(), set(self._peers)
@@ -149,8 +148,12 @@ class Recoverer:
             gateways = [name for name in self._peers if name.startswith("gateway-")]
             self._host.broadcast(gateways, RevocationsRequest())
         clouds = restore.clouds
+        pending = PendingReports(
+            self.unused_pages_hash if backup is None else pages_hash,
+            head_hash=restored.snapshot.head.hash if restored else b"",
+        )
         recovery = Recovery(
-            partial(self._build_entry, operator, request, clouds, restored_hash),
+            partial(self._build_entry, operator, request, clouds, pending),
             frozenset(map(get_gateway_name, lost)),
             restored,
             restore.key_set or (clouds.key_set if clouds else None),
@@ -239,7 +242,7 @@ class Recoverer:
         operator: Operator,
         request: commands.CommandRequest,
         clouds: CloudRegistry | None,
-        pages_hash: bytes,
+        pending: PendingReports,
         reader: LogReader,
         key_set: KeySet,
         has_full_quorum: bool,
@@ -248,7 +251,8 @@ class Recoverer:
         if not reader.needs_new_version:
             change = build_command_change(state, self._anchor, operator, request, now_s)
             return encode_change(state, change, now_s)
-        command, pending = request.command, PendingReports(pages_hash, state.next_fleet.sensor_count)
+        command = request.command
+        pending = msgspec.structs.replace(pending, sensor_count=state.next_fleet.sensor_count)
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
         gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
         list_index, listed = self._select_revocations(key_set, self._revocations.values(), gateway_count)
@@ -277,7 +281,7 @@ class Recoverer:
             **build_recovered_releases(state, version.number),
         }
         parts |= build_resumed_cohort_parts(state, self.cohort_positions) | {"topology": topology}
-        if pages_hash or reader.has_part(PENDING_REPORTS_PART):
+        if pending.pages_hash or reader.has_part(PENDING_REPORTS_PART):
             parts[PENDING_REPORTS_PART] = pending
         return encode_change(state, replace(change, parts=parts), now_s)
 

@@ -34,6 +34,7 @@ class RestoreProgress(msgspec.Struct, frozen=True):
     pages until two cloud nodes have their rows, and is then empty. `staged_hash` identifies the
     `staged_page_count` pages that this node has validated and stored, of which `unmerged_page_count` remain.
     With `is_complete` it has all rows; otherwise `required_bucket_count` falls while it copies them.
+    `head_hash` is that of the last entry of the backup with `pending_hash`.
     """
 
     restore_index: int
@@ -43,6 +44,7 @@ class RestoreProgress(msgspec.Struct, frozen=True):
     unmerged_page_count: int
     is_complete: bool
     required_bucket_count: int
+    head_hash: bytes
 
 
 class ReportRestorer:
@@ -61,14 +63,16 @@ class ReportRestorer:
         return pending is not None and pending.pages_hash == self._pages.pages_hash
 
     def get_progress(self) -> RestoreProgress:
+        pending = get_pending_reports(self._state) or PendingReports()
         return RestoreProgress(
             self._state.log.incarnation_counter,
-            (get_pending_reports(self._state) or PendingReports()).pages_hash,
+            pending.pages_hash,
             self._pages.pages_hash,
             self._pages.page_count,
             self._pages.unmerged_count,
             self._catch_up.is_complete,
             self._catch_up.count_required_buckets(),
+            pending.head_hash,
         )
 
     def accepts_pages(self, previous_hash: bytes) -> bool:
