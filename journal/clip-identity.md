@@ -13,6 +13,7 @@ A changed file is matched in this order:
 1. With the same audio and two capture stamps, the stamps decide.
 2. With the same audio otherwise, it is a copy if the file time or the modification time is the same.
 3. With other audio, it completes the earlier file only under the same name and the same stamp, within 10 minutes. If it has not grown, the last scan must also be that recent.
+   A longer file that still has the earlier one's last 4 kB may follow within 12 hours.
 4. Files without stamps are copies if they repeat the names and audio of clips that span 12 hours or more, and have themselves all been written within 3.
 
 A stamp is stale if the sensor has seen it under that name beside other audio. An import stamp also has its clip's SHA-256.

@@ -202,6 +202,7 @@ def test_a_file_that_is_completed_after_its_batch_was_reported_corrects_that_nig
 @pytest.mark.parametrize("mode", ["stamps", "once"])
 def test_a_directory_that_is_copied_without_its_times_adds_no_clip(tmp_path, monkeypatch, mode):
     sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.write_clip(-500, "Q", name="{time:%Y%m%dT%H%M%SZ}.wav")
     sensor.run_nights("QQQQLL")
     times_s = sensor.process._history.clips.times_s.tolist()
     shutil.copytree(sensor.directory.rename(tmp_path / "old_card"), sensor.directory)
@@ -210,7 +211,7 @@ def test_a_directory_that_is_copied_without_its_times_adds_no_clip(tmp_path, mon
     sensor.run_wake(135, 150)
     assert sensor.process._history.clips.times_s.tolist() == times_s
     sensor.run_nights("L", first_day=6)
-    assert (count_recorded_clips(sensor), sensor.list_states()) == (7, ["LEAK"])
+    assert (count_recorded_clips(sensor), sensor.list_states()) == (8, ["LEAK"])
 
 
 def test_a_scan_before_the_directory_is_mounted_forgets_no_clip(tmp_path, monkeypatch):
@@ -225,3 +226,26 @@ def test_a_scan_before_the_directory_is_mounted_forgets_no_clip(tmp_path, monkey
         unmounted.replace(sensor.directory)
         sensor.run_wake(hour + 1, hour + 470)
     assert count_recorded_clips(sensor) == 6
+
+
+def test_a_long_recording_that_two_distant_scans_see_is_one_clip(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_wake(-12)
+    sensor.write_clip(2, "U", name="night.wav")
+    sensor.run_wake(2.1, 4)
+    (clip := sensor.directory / "night.wav").write_text("[3, 0, 1]".ljust(90))
+    os.utime(clip, (convert_hour(3),) * 2)
+    sensor.run_wake(4, 9)
+    sensor.run_wake(9)
+    (entry,) = list_entries(sensor)
+    assert (entry.batch.clip_count, entry.batch.positive_count, entry.batch.is_uncertain) == (1, 1, False)
+
+
+@pytest.mark.xfail(strict=True, reason="a report cannot withdraw the batch that had a clip before its import")
+def test_a_second_import_with_alarms_reports_each_clip_once(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    clip = sensor.write_clip(-22, "L")
+    for hour, raises_alarms in enumerate((False, True)):
+        import_clips([clip], sensor.directory, raises_alarms)
+        sensor.run_wake(hour, hour + 1)
+    assert sum(entry.batch.clip_count for entry in list_entries(sensor) if entry.batch.score_bin) == 1

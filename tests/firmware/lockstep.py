@@ -18,6 +18,7 @@ from maskvote.protocol.varints import encode_varint
 from maskvote.runtime.host import Host
 from maskvote.sensor import client
 from maskvote.sensor.agent import SensorAgent, WakeResult
+from maskvote.sensor.journal import Journal
 from maskvote.sensor.ledger import CLOUD_CLOCK, Boot
 from maskvote.sensor.main import create_sensor_host
 from maskvote.sensor.schedule import WakeScheduler
@@ -33,7 +34,11 @@ REPLY_LIMIT = messages.RequestSection.REPLY_LIMIT
 
 
 def add_reply_limit(monkeypatch, limit_bytes):
-    """Let Python clients send the section that only a fixed buffer needs, and sort the sections as C does."""
+    """Let Python clients send the section that only a fixed buffer needs, and sort the sections as C does.
+
+    Like the C sensor, they also have no second clock that could confirm a short time between two runs.
+    """
+    monkeypatch.setattr(Journal, "_does_wall_clock_agree", lambda *_: False)
     encode_fetch, handle_reply = client.GatewayClient._encode_fetch, client.GatewayClient._handle_fetch_reply
     limit, limited_sessions = encode_varint(limit_bytes), set()
     build_query = client.GatewayClient._build_opening_query

@@ -20,3 +20,15 @@ def test_the_planned_sleep_counts_only_after_a_reboot(kernel_id, expected_minute
     network.clock.advance_time(60 * CLIP_INTERVAL_MINUTES)
     agent = network.boot_sensor(boot=Boot(kernel_id, 0.0))
     assert agent.journal.get_stamp().minutes - start_minutes == expected_minutes
+
+
+@pytest.mark.parametrize(("wall_step_s", "expected_minutes"), [(0, 0), (3600, PLANNED_SLEEP_MINUTES)])
+def test_seconds_between_two_runs_count_as_such_if_the_wall_clock_agrees(wall_step_s, expected_minutes):
+    network = RadioNetwork(1)
+    agent = network.boot_sensor(boot=Boot(b"first", 0.0), wall_offset_s=10**9)
+    agent.journal.save_counter(60 * PLANNED_SLEEP_MINUTES)
+    agent.host.flush()
+    start_minutes = agent.journal.get_stamp().minutes
+    network.clock.advance_time(20)
+    agent = network.boot_sensor(boot=Boot(b"first", 0.0), wall_offset_s=10**9 + wall_step_s)
+    assert agent.journal.get_stamp().minutes - start_minutes == expected_minutes

@@ -9,6 +9,7 @@ from maskvote.sensor.local_clips import ClipFile
 from maskvote.sensor.stamp_files import is_capture_stamp
 
 MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the same recording.
+MAX_RECORDING_DURATION_S = 12 * 3600  # So is one that has only been appended to within this time.
 MAX_COPY_DURATION_S, MIN_COPIED_SPAN_S = 3 * 3600, 12 * 3600  # of the file times of a directory's copy
 
 
@@ -68,7 +69,10 @@ def is_same_recording(
         return (held.name, earlier.stamp) == (file.name, stamp) and _is_continued(held, file, is_scan_recent)
     if is_capture_stamp(earlier.stamp) and is_capture_stamp(stamp):
         return earlier.stamp == stamp
-    if stamp and (held.name, earlier.stamp) == (file.name, stamp):  # An import was copied with its stamp.
+    if stamp and (_get_content_key(held), earlier.stamp) == (
+        _get_content_key(file),
+        stamp,
+    ):  # a copied import
         return True
     # Two listed files whose names state different times are two clips, even with one content.
     is_undated = any(item.time_s == item.clip.modification_time_ns // 10**9 for item in (held, file))
@@ -84,6 +88,7 @@ def match_directory_copy(records: dict[int, ClipRecord], files: dict[int, ClipFi
         return {}
     keys = {_get_content_key(record.file): key for key, record in records.items()}
     originals = {key: keys[item] for key, file in files.items() if (item := _get_content_key(file)) in keys}
+    originals = {key: old for key, old in originals.items() if files[key].time_s != records[old].file.time_s}
     old_times_s = [records[key].file.time_s for key in originals.values()]
     new_times_s = [files[key].time_s for key in originals]
     old_span_s, new_span_s = (
@@ -105,6 +110,8 @@ def _get_content_key(file: ClipFile) -> tuple[str, bytes]:
 def _is_continued(held: ClipFile, file: ClipFile, is_scan_recent: bool) -> bool:
     """A device without a real-time clock repeats a clip's size and time at each boot, after a long pause."""
     pause_s = (file.clip.modification_time_ns - held.clip.modification_time_ns) / 10**9
+    if file.clip.extended_size_bytes == held.clip.size_bytes and abs(pause_s) <= MAX_RECORDING_DURATION_S:
+        return True
     is_filled_in_place = is_scan_recent and pause_s > 0 and file.time_s == held.time_s
     is_longer = file.clip.size_bytes > held.clip.size_bytes
     return (is_longer or is_filled_in_place) and 0 <= pause_s <= MAX_WRITE_PAUSE_S

@@ -48,6 +48,7 @@ class _JournalRow(msgspec.Struct, array_like=True, gc=False):
     sleep_s: int = 0
     last_scan: Stamp = UNKNOWN_STAMP
     kernel_id: bytes = b""
+    wall_offset_s: int | None = None  # of the wall clock from that clock
 
 
 class _LabelRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -172,6 +173,7 @@ class Journal:
         row, clock_s = self._row, self._read_clock_s()
         row.sleep_s = max(0, row.sleep_s - (clock_s - row.clock_s) if sleep_s is None else sleep_s)
         row.elapsed_s, row.clock_s = clock_s + self._offset_s, clock_s
+        row.wall_offset_s = self._read_wall_offset_s()
         self._store.save_row(JOURNAL_TABLE, row)
 
     def repair_entry(self, key: int) -> None:
@@ -185,11 +187,21 @@ class Journal:
         """
         clock_s = self._read_clock_s()
         passed_s, is_same_kernel = clock_s - row.clock_s, row.kernel_id == self._kernel_id != b""
-        if not (is_same_kernel and clock_s >= MIN_RUNNING_CLOCK_S and passed_s >= MIN_CLOCK_ADVANCE_S):
+        has_advanced = clock_s >= MIN_RUNNING_CLOCK_S and passed_s >= MIN_CLOCK_ADVANCE_S
+        if not (is_same_kernel and (has_advanced or (passed_s >= 0 and self._does_wall_clock_agree(row)))):
             passed_s = max(row.sleep_s, passed_s)
         self._row, self._offset_s = row, row.elapsed_s + passed_s - clock_s
         row.boot, row.kernel_id = row.boot + 1, self._kernel_id
         self.save_counter(0)
+
+    def _does_wall_clock_agree(self, row: _JournalRow) -> bool:
+        """Whether both clocks have advanced alike since `row` was saved, so that neither has stopped."""
+        offset_s = self._read_wall_offset_s()
+        return row.wall_offset_s is not None and abs(offset_s - row.wall_offset_s) < MIN_CLOCK_ADVANCE_S
+
+    def _read_wall_offset_s(self) -> int:
+        host = self._store.host
+        return round(host.schedule_clock.get_time_s() - host.duration_clock.get_time_s())
 
     def _read_clock_s(self) -> int:
         return int(self._store.host.duration_clock.get_time_s())

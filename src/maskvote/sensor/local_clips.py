@@ -8,6 +8,7 @@ import hashlib
 import io
 import os
 import time
+import zlib
 from collections.abc import Generator, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,6 +37,7 @@ from maskvote.sensor.clip_files import get_clip_time_s, iterate_clip_files
 LABELS_FILE_NAME = "labels.csv"
 CLIP_TABLE, LOCAL_LABEL_TABLE = "clips", "local_labels"
 SCORING_BATCH_SIZE = 256
+TAIL_SIZE_BYTES = 4096
 RETRY_INTERVAL_S = 3600.0  # for an unchanged file that could not be read
 
 FileStamp = tuple[int, int, int]
@@ -48,6 +50,8 @@ class _CachedClip(msgspec.Struct, frozen=True, array_like=True, gc=False):
     usable_share: float
     saturated_share: float
     change_time_ns: int = 0  # A recorder whose clock has stepped back can repeat the name, time and size.
+    tail_checksum: int | None = None  # of the file's last bytes
+    extended_size_bytes: int = 0  # It still has the last bytes that it had at this earlier size.
 
 
 class ClipFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -103,6 +107,17 @@ def get_file_stamp(path: str | Path) -> FileStamp | None:
     except OSError:
         return None
     return status.st_mtime_ns, status.st_size, status.st_ctime_ns
+
+
+def _compute_tail_checksum(path: str, size_bytes: int) -> int | None:
+    """Return the CRC-32 of the last bytes before `size_bytes`. A recorder may rewrite only the header."""
+    count = min(TAIL_SIZE_BYTES, size_bytes // 2)
+    try:
+        with Path(path).open("rb") as file:
+            file.seek(size_bytes - count)
+            return zlib.crc32(file.read(count))
+    except OSError:
+        return None
 
 
 class LocalClips:
@@ -184,8 +199,18 @@ class LocalClips:
             return None
         self._failures.pop(path, None)
         shares = float(analysis.usable_shares[0]), float(analysis.saturated_shares[0])
+        extended_size_bytes = 0
+        if clip is not None and clip.tail_checksum is not None and clip.size_bytes < stamp[1]:
+            extended_size_bytes = clip.size_bytes * (
+                _compute_tail_checksum(path, clip.size_bytes) == clip.tail_checksum
+            )
         clip = self._cache[key] = _CachedClip(
-            *stamp[:2], analysis.features.astype("<f4").tobytes(), *shares, stamp[2]
+            *stamp[:2],
+            analysis.features.astype("<f4").tobytes(),
+            *shares,
+            stamp[2],
+            _compute_tail_checksum(path, stamp[1]),
+            extended_size_bytes,
         )
         self._store.put(CLIP_TABLE, key, msgspec.msgpack.encode(clip))
         return clip
