@@ -30,3 +30,14 @@ A stamp is stale if the sensor has seen it under that name beside other audio. A
 
 The first random histories with file operations found one miscount: a stamped copy with a new time, moved without its stamp before any scan. Nothing but its audio links it to the original,
 which is the first option's case, so the histories now operate only on scanned files.
+
+## Results
+
+`python -m tests.field.random_histories run_files stamps`, seeds 4,001 to 4,061: no wrong alarm list, clip count or label, and no missed leak. With plain files, seeds 4,001 to 4,120 had three wrong lists, which are also wrong without the file operations.
+
+With 20,000 clips, a scan that finds a new one took 0.73 to 0.80 CPU seconds in the history, against 0.41 to 0.43 in 0.4.0, in two alternating runs on a busy host. With 100 clips, both take under 5 ms.
+
+## Still open
+
+A report cannot withdraw a batch. A clip that is imported after it was reported is therefore in two batches, and `evaluate` counts it twice (`test_a_second_import_with_alarms_reports_each_clip_once`).
+Reporting the earlier batch again without a score might do, but the cloud takes such nights for a silent recorder. That was not tried.

@@ -203,15 +203,17 @@ def test_a_file_that_is_completed_after_its_batch_was_reported_corrects_that_nig
 def test_a_directory_that_is_copied_without_its_times_adds_no_clip(tmp_path, monkeypatch, mode):
     sensor = RecordingSensor(tmp_path, monkeypatch, mode)
     sensor.write_clip(-500, "Q", name="{time:%Y%m%dT%H%M%SZ}.wav")
+    sensor.write_clip(-400, "Q", name="{time:%Y-%m-%d}.wav")
     sensor.run_nights("QQQQLL")
     times_s = sensor.process._history.clips.times_s.tolist()
-    shutil.copytree(sensor.directory.rename(tmp_path / "old_card"), sensor.directory)
-    for path in sensor.directory.iterdir():
-        os.utime(path, (convert_hour(134),) * 2)
-    sensor.run_wake(135, 150)
+    for hour in (130, 134):
+        shutil.copytree(sensor.directory.rename(tmp_path / f"card_{hour}"), sensor.directory)
+        for path in sensor.directory.iterdir():
+            os.utime(path, (convert_hour(hour),) * 2)
+        sensor.run_wake(hour + 1, hour + 5)
     assert sensor.process._history.clips.times_s.tolist() == times_s
     sensor.run_nights("L", first_day=6)
-    assert (count_recorded_clips(sensor), sensor.list_states()) == (8, ["LEAK"])
+    assert (count_recorded_clips(sensor), sensor.list_states()) == (9, ["LEAK"])
 
 
 def test_a_scan_before_the_directory_is_mounted_forgets_no_clip(tmp_path, monkeypatch):

@@ -88,9 +88,9 @@ def match_directory_copy(records: dict[int, ClipRecord], files: dict[int, ClipFi
         return {}
     keys = {_get_content_key(record.file): key for key, record in records.items()}
     originals = {key: keys[item] for key, file in files.items() if (item := _get_content_key(file)) in keys}
-    originals = {key: old for key, old in originals.items() if files[key].time_s != records[old].file.time_s}
-    old_times_s = [records[key].file.time_s for key in originals.values()]
-    new_times_s = [files[key].time_s for key in originals]
+    originals = {key: old for key, old in originals.items() if files[key].stamp != records[old].file.stamp}
+    old_times_s = [records[key].arrival.time_s for key in originals.values()]
+    new_times_s = [files[key].clip.modification_time_ns // 10**9 for key in originals]
     old_span_s, new_span_s = (
         max(item, default=0) - min(item, default=0) for item in (old_times_s, new_times_s)
     )
