@@ -55,6 +55,18 @@ def test_a_staged_release_ends_an_alarm_only_once_it_is_deployed(cluster, is_app
     assert cluster.list_history() == ["1 leak", *["1 clear"] * is_approved]
 
 
+def test_a_stopped_stage_ends_no_alarm_while_only_earlier_nights_have_new_scores(cluster):
+    cluster.report_nights(0, "LLLFF")
+    number, deployed_number = stage_release(cluster), cluster.state.release.number
+    report_quiet_scores(cluster, number)
+    roll_back(cluster, deployed_number)
+    script = cluster.scripts[0]
+    script.release, script.batches = cluster.state.release.number, script.batches[:2]
+    cluster.run_fetch(0, 0)
+    cluster.wait_until_settled()
+    assert cluster.list_history() == ["1 leak"]
+
+
 def test_a_node_whose_log_lacks_the_stage_ends_no_alarm_by_its_scores(cluster):
     cluster.report_nights(0, "LLLFF")
     follower = next(cloud for cloud in cluster.clouds if cloud is not cluster.find_leader())
