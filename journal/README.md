@@ -57,18 +57,28 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [A signed limit on the sleep](sleep-limit.md)
 - [What a sensor takes on a gateway's word](lying-gateways.md)
 - [The C sensor](c-sensor.md)
+- [What makes two files one recording](clip-identity.md)
+- [Which clips a C sensor keeps of a night](clip-thinning.md)
 
 ## Alarms, labels and dispatch
 
 - [Alarms in the cloud](alarms-in-the-cloud.md)
 - [The sensor's side of reports](sensor-reports.md)
 - [Moving and storing reports](report-store.md)
+- [Dating reports that are late, replayed or seen by one clock](report-dates.md)
+- [A sensor's share of a node's time](report-shares.md)
+- [Draining a backlog of reports](report-backlog.md)
+- [When a cloud node has caught up](catching-up.md)
 - [Labels for single clips, and the sensor's wall clock](labels-by-position.md)
 - [Labels that a gateway forges](forged-labels.md)
 - [A differential run for changes to the nights](random-clock-histories.md)
 - [The alarm rule, and lying sensors](operating-point.md)
+- [The alarm rule during a rollout](rollout-rule.md)
+- [Alarm checkpoints](alarm-checkpoints.md)
 - [Where labels, alarms and statuses are kept](field.md)
 - [Dispatch](dispatch.md)
+- [The rules of closures](closure-rules.md)
+- [The model test of alarms](model-test.md)
 - [Dashboard: figures that match what sensors do](dashboard.md)
 
 ## Log, rounds and recovery
@@ -80,6 +90,8 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [One snapshot for catch-up, backup, restore, repair and compaction](snapshot.md)
 - [One recovery ballot for override and restore](recovery-ballot.md)
 - [A log starts only under a root-signed incarnation](incarnations.md)
+- [Staging, merging and copying a backup's reports](restoring-reports.md)
+- [What is durable at each receipt](receipts.md)
 - [Reads in an outage](reads-in-an-outage.md)
 - [Releases are log entries](releases-as-entries.md)
 - [Releases go to a sample first](staged-releases.md)
