@@ -132,9 +132,10 @@ class ReportUploader:
         self._queue.shares.paused_sensors.pop(self._cloud, None)
 
     def _handle_request(self, request: UploadRequest) -> None:
-        """A node that has lost its disk, or one that asks again within a session, also gets all contacts."""
+        """A node with an empty or old disk, or one that asks again in a session, also gets all contacts."""
         queue, sequence = self._queue, self._queue.find_sequence(request.cursor)
-        if sequence is None or request.cursor.is_adopted or self._attempt is not None:
+        has_lost_uploads = sequence is None or sequence < self._received_sequence
+        if has_lost_uploads or request.cursor.is_adopted or self._attempt is not None:
             self._unsent_contacts = dict.fromkeys(self._contacts.rows, True)
         self.stop_uploads()
         self._attempt, self._labelled_sensors = request.attempt, set()

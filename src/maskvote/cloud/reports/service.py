@@ -63,6 +63,7 @@ class ReportService:
         self._deletion_count = 0
         self._checked_incarnation: int | None = None
         self._is_reading_uploads = self.catch_up.is_complete
+        self._read_incarnation = state.log.incarnation_counter
         self._upload_deadline_s = self._reading_start_s + MAX_UPLOAD_DELAY_S
 
     @property
@@ -227,7 +228,10 @@ class ReportService:
 
     def _update_copy_state(self) -> None:
         self.catch_up.update_state()
+        previous, self._read_incarnation = self._read_incarnation, self._state.log.incarnation_counter
         if self._is_reading_uploads:
+            if previous != self._read_incarnation:  # An old disk may lack contacts that came without reports.
+                self._start_reading()
             return
         now_s = self._host.duration_clock.get_time_s()
         if not self._state.log.is_caught_up:

@@ -1,0 +1,33 @@
+"""A gateway sends its contacts again to a cloud node whose disk is older than its answers."""
+
+import pytest
+
+from maskvote.cloud.state import commands
+from tests.reports.report_harness import ReportCluster, create_report
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_contacts_return_after_all_cloud_nodes_start_from_old_disks(is_restored):
+    cluster = ReportCluster()
+    cluster.submit_report(create_report(0))
+    cluster.wait_for_numbers([0])
+    cluster.scheduler.run_for(3)
+    snapshots = [cloud.disk.take_snapshot() for cloud in cluster.clouds]
+    cluster.get_relay(0).contacts.record_fetch(0, 7, 0)
+    cluster.get_relay(0).contacts.record_fetch(2, 7, 0)
+    backup = cluster.take_backup()
+    if is_restored:  # The cursors stay as they are.
+        cluster.run_command(commands.Pause())
+    else:
+        cluster.submit_report(create_report(1))
+    cluster.scheduler.run_for(3)
+    expected = cluster.leader.reports.contacts.get_rows().tolist()
+    for cloud, snapshot in zip(cluster.clouds, snapshots, strict=True):
+        cloud.restore_disk(snapshot)
+    for cloud in cluster.clouds:
+        cloud.boot()
+    if is_restored:
+        cluster.scheduler.run_for(2)
+        cluster.run_recovery(backup)
+    cluster.scheduler.run_for(10)
+    assert cluster.leader.reports.contacts.get_rows().tolist() == expected
