@@ -51,7 +51,9 @@ So a cause that needs three operations in a row shows in only a few percent of t
 | A reinstatement raised no silence | The test was wrong: without `--now` it awaits the next version |
 | Two events of one second linked their alarms | The model was wrong, and now has simultaneous events |
 
-The same author wrote the model and the fixes, so they can share a misreading of the documents.
+The same author wrote the model and the fixes, so an independent review compared the model with the documents. It found 11 disagreements. In ten, the documents were silent or imprecise, and now state the rule;
+one of those is that a taken-up silence leaves the list when it ends. In the other, the model labels a confirming night up to noon, and the product only up to the verdict; no clip of the test lies between.
+The review also noted rules that the model takes from the product: a group command's members, the refusal of an early repair time, and the rounding and window of the start rule. The model has no IDs or history for silences.
 
 The nodes sweep every second and wait 3 s for a leader, which saves time. The rule is committed by the test, not derived. It has no staged release, no moved sensor, and no node that hears gateways but no peer.
 A seed takes about 4 s of CPU.
