@@ -144,10 +144,20 @@ def test_a_request_that_hangs_blocks_only_its_alarm_and_keeps_its_order(harness)
     assert harness.webhook.accepted == ["B:1", "A:2", "A:1", "A:2", "A:3"]
 
 
+def run_requests(harness, ends, duration_s):
+    """`ends` has the time and the outcome of each running request."""
+    for _ in range(4 * duration_s):
+        for item in [item for item in ends if item[0] <= harness.clock.now_s]:
+            ends.remove(item)
+            harness.deliverer._record_outcome(item[1])
+        harness.deliverer.run_step(0)
+        harness.clock.sleep(0.25)
+
+
 @pytest.mark.parametrize("service_s", [1, 3, 10, 20])
 def test_a_webhook_with_one_worker_recovers_from_a_stall(harness, monkeypatch, service_s):
     """It also works off the requests that have timed out."""
-    clock, deliverer, free_s, ends = harness.clock, harness.deliverer, harness.clock.now_s + 45, []
+    clock, free_s, ends = harness.clock, harness.clock.now_s + 45, []
 
     def start_request(target, args, daemon):
         nonlocal free_s
@@ -158,13 +168,29 @@ def test_a_webhook_with_one_worker_recovers_from_a_stall(harness, monkeypatch, s
 
     monkeypatch.setattr(webhook_delivery, "Thread", start_request)
     harness.add_events(*(f"A{index}:1" for index in range(40)))
-    for _ in range(4 * 4000):
-        for item in [item for item in ends if item[0] <= clock.now_s]:
-            ends.remove(item)
-            deliverer._record_outcome(item[1])
-        deliverer.run_step(0)
-        clock.sleep(0.25)
+    run_requests(harness, ends, 4000)
     assert harness.outbox.list_pending_alarms() == []
+
+
+def test_events_that_hang_delay_no_new_alarm_after_their_timeouts(harness, monkeypatch):
+    clock, ends = harness.clock, []
+
+    def start_request(target, args, daemon):
+        is_hanging = args[0].alarm_id.startswith("H")
+        ends.append(
+            (
+                clock.now_s + 30 * is_hanging,
+                webhook_delivery.Outcome(*args, "timeout" if is_hanging else None),
+            )
+        )
+        return SimpleNamespace(start=lambda: None)
+
+    monkeypatch.setattr(webhook_delivery, "Thread", start_request)
+    harness.add_events("H0:1")
+    run_requests(harness, ends, 40)
+    harness.add_events(*(f"H{index}:1" for index in range(1, 5)), "A:1")
+    run_requests(harness, ends, 5)
+    assert "A" not in harness.outbox.list_pending_alarms()
 
 
 class FakeClient:

@@ -22,7 +22,6 @@ MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 30.0
 # Requests overlap only once the latest seems to hang: it has lasted MIN_OVERLAP_DELAY_S, and
 # SLOW_REPLY_FACTOR times as long as the last answered one. So a merely slow webhook gets one at a time.
 MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR = 0.5, 4
-MAX_UNANSWERED_COUNT = 16  # requests of which no later one has been answered
 LOG_INTERVAL_S = 1.0
 MEDIA_TYPE = "application/cloudevents+json; charset=utf-8"
 
@@ -125,22 +124,15 @@ class Deliverer:
     def _take_message(self) -> Message | None:
         """First attempts and retries alternate, so that no number of either delays the other kind.
 
-        A stalled webhook gets one of each at a time, since it may still work off every abandoned request.
+        A stalled webhook may still work off every abandoned request, so it gets one retry at a time. First
+        attempts go on: each adds its load only once, and only they can show that single events hang.
         """
-        unanswered = [
-            alarm_id for alarm_id, start_s in self._starts_s.items() if start_s > self._answered_start_s
-        ]
-        if len(unanswered) >= MAX_UNANSWERED_COUNT:
-            return None
-        retry_count = sum(alarm_id in self._delays_s for alarm_id in unanswered)
-        may_retry = not (self._is_stalled and retry_count)
-        may_start = not (self._is_stalled and len(unanswered) > retry_count)
+        may_retry = not (self._is_stalled and any(alarm_id in self._delays_s for alarm_id in self._starts_s))
         while True:
             is_due = may_retry and bool(self._retries) and self._retries[0].due_s <= time.monotonic()
-            is_ready = may_start and bool(self._ready)
-            if not (is_due or is_ready):
+            if not (is_due or self._ready):
                 return None
-            is_retry = is_due and (self._is_retry_next or not is_ready)
+            is_retry = is_due and (self._is_retry_next or not self._ready)
             alarm_id = (
                 heapq.heappop(self._retries).alarm_id if is_retry else self._ready.popitem(last=False)[0]
             )
