@@ -324,7 +324,7 @@ def check_alarms_arrive_in_two_wakes(record):
     """A sensor's latest alarm event is in the cloud soon after its second answered wake.
 
     The count starts at the event, and again at a restore, at each fault of the sensor's gateways, and
-    while a new release defers the ends of alarms.
+    while a provisional rule applies, which defers an alarm's end and thus the next start.
     """
     logged_s, violations = defaultdict(list), []
     for _, event in record.list_events("cloud", "alarms_logged"):

@@ -98,7 +98,7 @@ def test_texts_stay_text_in_the_table_csv_and_geojson(cluster, tmp_path):
     assert ADDRESS in table and r"@SUM(1)\n\x1b[2J" in table
     row = next(csv.DictReader(io.StringIO(cluster.run("alarms", "--csv", "--sensor", "s0-0"))))
     cells = [row[name] for name in ("address", "assignee", "comment", "longitude")]
-    assert cells == [f"'{ADDRESS}", "'+crew", f"'{COMMENT}", "-10.7"]
+    assert cells == [f"'{ADDRESS}", "'+crew", f"'{COMMENT}".replace("\x1b", r"\x1b"), "-10.7"]
     text = cluster.run("alarms", "--geojson")
     assert json.loads(text) == json.loads(cluster.client.send_request(Request("GET", "/v1/alarms.geojson")))
     located, _, unlocated = json.loads(text)["features"]

@@ -22,7 +22,7 @@ def score_clips_by_their_features(monkeypatch):
     """The harness's model scores every clip near 0. Its leak clips' features are around 1, the others' 0."""
 
     def predict_clips(model, features):
-        return model.publication.threshold + np.where(features.mean(axis=1) > 0.5, 2.0, -3.0), None
+        return model.publication.threshold + np.where(features.mean(axis=(1, 2)) > 0.5, 2.0, -3.0), None
 
     monkeypatch.setattr(rollout_rules, "predict_clips", predict_clips)
 
@@ -111,7 +111,7 @@ def test_the_rules_of_a_rollout_are_as_strict_as_both_releases_need_and_no_stric
         assert (list_thresholds(rollout_rules.keep_stricter_thresholds(previous, derived)) == expected).all()
 
 
-@pytest.mark.parametrize("mistake", ["swapped labels", "louder clips"])
+@pytest.mark.parametrize("mistake", ["swapped labels", "some wrong labels", "louder clips"])
 @pytest.mark.parametrize("event", ["none", "restart", "rollback"])
 def test_mistaken_trusted_clips_start_no_alarm_with_the_deployed_release(monkeypatch, mistake, event):
     monkeypatch.setattr(background, "MIN_SENSOR_COUNT", 3)
@@ -124,6 +124,10 @@ def test_mistaken_trusted_clips_start_no_alarm_with_the_deployed_release(monkeyp
     expected, trusted = list_thresholds(cluster.take_snapshot().policy), cluster.leader.state.trusted
     if mistake == "swapped labels":
         mistaken = LabelledClips(trusted.features + np.float32(0.01), ~trusted.labels)
+    elif mistake == "some wrong labels":  # Most `no_leak` clips are leaks, and the accuracy is still 71%.
+        leaks = np.random.default_rng(1).normal(1, 1, (11, *trusted.features.shape[1:]))
+        features = np.concatenate([trusted.features, leaks.astype(np.float32)])
+        mistaken = LabelledClips(features, np.append(trusted.labels, [False] * 11))
     else:
         mistaken = LabelledClips(trusted.features + np.float32(1), trusted.labels)
     cluster.run_command(commands.Retrain(encode_clips(mistaken), True))

@@ -72,8 +72,12 @@ class NightHistory:
     def remove_offsets(
         self, districts: NDArray[np.int64], district_count: int, trusted_no_leak_bins: Bins
     ) -> list[int]:
-        """Subtract each night's offset, and return each district's highest one in the nights of an alarm."""
-        reference_bin = float(np.median(trusted_no_leak_bins)) if len(trusted_no_leak_bins) else THRESHOLD_BIN
+        """Subtract each night's offset, and return each district's highest one in the nights of an alarm.
+
+        Without `trusted_no_leak_bins`, the fleet's latest nights are the usual background.
+        """
+        usual_bins = trusted_no_leak_bins if len(trusted_no_leak_bins) else self._bins[-1][self._bins[-1] > 0]
+        reference_bin = float(np.median(usual_bins)) if len(usual_bins) else THRESHOLD_BIN
         offsets = compute_offsets(self._bins, districts, district_count, reference_bin)
         self._levels = self._bins.astype(np.int16) - offsets[:, districts]
         return list(offsets[-RULE_NIGHT_COUNT:].max(axis=0).tolist())

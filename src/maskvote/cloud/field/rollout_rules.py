@@ -9,8 +9,8 @@ from maskvote.field.operating_point import get_threshold_limits
 from maskvote.model.clips import LabelledClips
 from maskvote.model.model_file import Model, predict_clips
 
-# Below this balanced accuracy, the labels of the trusted clips do not describe the release's scores.
-MIN_TRUSTED_ACCURACY = 0.65
+# Beyond these shares of errors, a label of the trusted clips does not describe the release's scores.
+MAX_FALSE_POSITIVE_SHARE, MAX_MISSED_LEAK_SHARE = 0.15, 0.5
 ROLLOUT_NOTE = "new alarms wait until most sensors have reported with this release, unless they are loud"
 PARTIAL_SAMPLE_NOTE = (
     "too few sensors have reported with this release to lower the earlier release's threshold"
@@ -18,18 +18,17 @@ PARTIAL_SAMPLE_NOTE = (
 
 
 def score_trusted_clips(model: Model, trusted: LabelledClips) -> TrustedScores:
-    """Runs in the worker process. If the release contradicts the labels, its own verdicts replace them.
+    """Runs in the worker process. A label that the release contradicts is not used.
 
-    Otherwise swapped labels would make a leak's score the usual background, and every sensor would alarm.
+    Otherwise leaks that are labelled `no_leak` would count as the usual background, and quiet sensors alarm.
     """
     bins = compute_score_bins(predict_clips(model, trusted.features)[0], model.publication.threshold)
-    labels, verdicts = trusted.labels, bins > THRESHOLD_BIN
-    if (
-        np.mean([np.mean(verdicts[labels == label] == label) for label in np.unique(labels)])
-        < MIN_TRUSTED_ACCURACY
-    ):
-        labels = verdicts
-    return TrustedScores(model.version, bins[labels].tobytes(), bins[~labels].tobytes())
+    is_leak, is_no_leak, is_positive = trusted.labels, ~trusted.labels, bins > THRESHOLD_BIN
+    if (is_no_leak & is_positive).sum() > MAX_FALSE_POSITIVE_SHARE * is_no_leak.sum():
+        is_no_leak = np.zeros_like(is_no_leak)
+    if (is_leak & ~is_positive).sum() > MAX_MISSED_LEAK_SHARE * is_leak.sum():
+        is_leak = is_positive
+    return TrustedScores(model.version, bins[is_leak].tobytes(), bins[is_no_leak].tobytes())
 
 
 def build_provisional_policy(policy: AlarmPolicy, release_number: int) -> AlarmPolicy:
