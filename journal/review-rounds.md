@@ -305,6 +305,15 @@ a rollback, and labels that cancelled the review. Each cost 3 to 5 points where 
 
 `retract_positions` is the input of every distillation, and a release's source, from which `retrain` starts, is the retracted mask. An entry grows by 20 bytes, and by the start's 4.6 kB in the labelled rounds of a later schedule. The archive stores each start once per block.
 
+On real processes, with 320 `field` sensors, 14% labelled, and seeds 4101 to 4103, as attack-free / attacked. Version 0 has 90.9, 88.9 and 90.7:
+
+| Command | 4101 | 4102 | 4103 |
+|---|---|---|---|
+| A release at round 25 | 91.0 / 90.2 | 88.7 / 88.2 | 90.8 / 90.1 |
+| `retrain` after round 27 | 91.6 / 91.7 | 91.2 / 91.3 | 93.3 / 93.3 |
+
+Before, the attack-free release at round 25 had 88.5 and 92.0 on the last two seeds, and the attacked one 84.7 and 88.3. `python -m benchmarks.attacks.interrupted` scores the release of any step.
+
 We expected a hole where attackers own every leak holder of a labelled fleet: the risk is then low, so little is retracted. With 240 trusted clips, the last labelled version's release lost 0.5 to 1.6 points (two attacks, seeds 1 and 2), so we left that.
 
 The rule also applies to a schedule without review rounds. Its risk is about 0 unless outages leave few labelled voters.

@@ -106,6 +106,18 @@ Shifts in standard deviations, on real cohorts with a turnout of 60% (`tests/agg
 
 The risk now also follows from the statistics that arrived. Before, five attackers could set the median if the honest sensors had too few clips for one. The offset is limited to 3 logits, so a schedule's last rounds undo any earlier one.
 
+Releases of the uneven fleet, on seeds 4001 to 4003. The gateways forge only the statistics:
+
+| Fleet | Version 0 | Attack-free | Attackers fill four small districts | 70% of all six | Both large districts' gateways |
+|---|---|---|---|---|---|
+| Loud trusted leaks; the liars raise it | 78.3, 74.8, 77.3 | 83.6, 79.8, 84.0 | 83.4, 78.9, 83.6 | 83.8, 79.6, 83.6 | 80.9, 77.9, **79.6** |
+| `hydrophone`; they lower it | 92.3, 92.8, 92.3 | 94.3, 94.2, 94.9 | | 94.0, 94.8, 95.0 | 94.2, 93.2, 94.6 |
+
+The gateways of 85% of the fleet thus cost up to 4.4 points, probably more than under the old cap. A lower upper limit (0.05 in place of 0.2 for the honest quantile that attackers may reach) saved 0.3 to 0.7 of that on seeds 1 and 2.
+We did not take it, because attackers in half of each small district then captured single rounds.
+
+Without attackers, we scored one release at the old and the new offset: `field`, `hydrophone` and `utility`, 600 sensors in 12 uneven districts, all or 2% labelled, seeds 4001 to 4003. The accuracy changed by -0.02 to +0.18.
+
 **Still open,** each with an expected failure. In the uneven fleet, both gateways can lower the median, and so can attackers who are 70% of all six small districts. Both give the same statistics as the other's attack with the opposite sign.
 The limit on trusted false positives bounds the loss, to 1.6 points above. In a fleet of 180, 10 and 10, the large district's gateway owns the median, because the tenth could be all the rest.
 Not tried: pooling the last five rounds by sensor, which would show that the small districts have more voters than can attack.
