@@ -46,7 +46,7 @@ def test_basis_is_orthonormal_and_captures_as_much_as_an_exact_decomposition():
         pytest.param(
             pretraining.SCARCE_CLIP_COUNTS,
             id="default_network",
-            marks=pytest.mark.xfail(strict=True, reason="see known-issues.md"),
+            marks=pytest.mark.xfail(strict=True, reason="README.md#known-issues"),
         ),
     ],
 )

@@ -24,7 +24,7 @@ from maskvote.simulation.fleet_data import describe_test_clips
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.training_setup import load_fleet_data
 
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
 @pytest.fixture(autouse=True)

@@ -1,4 +1,4 @@
-"""Work whose cost still grows with the fleet or its history (known-issues.md). Each limit is scaled down."""
+"""Work whose cost grows with the fleet or its history (README.md#known-issues). Each limit is scaled down."""
 
 import asyncio
 from types import SimpleNamespace
@@ -16,7 +16,7 @@ from tests.dispatch.dispatch_harness import DispatchCluster
 from tests.field.alarm_harness import AlarmCluster
 
 known_issue = pytest.mark.xfail(
-    strict=True, raises=(AssertionError, InputError), reason="see known-issues.md"
+    strict=True, raises=(AssertionError, InputError), reason="README.md#known-issues"
 )
 
 

@@ -1,4 +1,4 @@
-"""Faults that `status` omits, and a silence that is none (known-issues.md)."""
+"""Faults that `status` omits, and a silence that is none (README.md#known-issues)."""
 
 import datetime
 
@@ -10,7 +10,7 @@ from maskvote.provisioning import authority
 from tests.field.alarm_harness import AlarmCluster
 from tests.provisioning.running_cluster import RunningCluster, run_cli, wait_until
 
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
 @known_issue

@@ -7,7 +7,7 @@ from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.reports.report_harness import create_report
 
 ONE_WAY_DELAY_S, TIMEOUT_S, BACKLOG_COUNT = 0.15, 15, 300
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
 @pytest.mark.parametrize("first_numbers", [(0,), pytest.param((2, 0), marks=known_issue)])

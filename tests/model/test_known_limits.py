@@ -31,7 +31,7 @@ MAX_LOSS_POINTS = 3
 ALARM_SENSOR_COUNT, ALARM_DISTRICT_COUNT, LEAKING_SENSOR_COUNT = 2000, 8, 500
 FIRST_NIGHT = operating_point.FIRST_NIGHT
 
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
 class TrainedFleet:

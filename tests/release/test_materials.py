@@ -28,7 +28,8 @@ def test_clip_with_a_lower_sample_rate_stays_unchanged():
 
 
 @pytest.mark.parametrize(
-    "min_gain", [0.15, pytest.param(0.2, marks=pytest.mark.xfail(strict=True, reason="see known-issues.md"))]
+    "min_gain",
+    [0.15, pytest.param(0.2, marks=pytest.mark.xfail(strict=True, reason="README.md#known-issues"))],
 )
 def test_clips_on_which_the_teacher_differs_from_version_0_are_drawn_more_often(min_gain):
     settings, trusted = load_genesis()[0], load_fleet().trusted
