@@ -13,6 +13,6 @@ that set. A lying gateway can attach the new set to an old header, though, and s
 
 **Failed attempt.** Without those witnesses, the model checker found a second restore that never hears of the first, and goes back below its index.
 
-**Still open.** Such a forged header can name witnesses that do not exist. The restore then waits until the lying gateway is disconnected.
+**Still open.** Such a forged header can name witnesses that do not exist. The restore then waits until the lying gateway is disconnected, unless a quorum of the gateways shows the key's replacement (`test_a_forged_header_with_invented_witnesses_does_not_block_a_restore`).
 
 **Tests.** `test_header_of_a_replaced_key_does_not_count`; `FORGED_HEADER` and `HIDDEN_HEADER` in `spec/restore.pml`.

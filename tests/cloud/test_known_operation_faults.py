@@ -1,10 +1,13 @@
 """Commands, rounds and radio limits with open bugs (README.md#known-issues)."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from maskvote.cli.status import format_status
 from maskvote.cloud.api import writes
+from maskvote.cloud.api.queries import list_versions
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands.apply import build_command_record
 from maskvote.cloud.state import commands
@@ -16,6 +19,7 @@ from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.training.plan_radio import RadioSettings
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_report_pass import CONFIG, Ring
+from tests.field.alarm_harness import AlarmCluster
 from tests.reports.report_harness import restart_machines
 
 REASON = "README.md#known-issues"
@@ -90,3 +94,13 @@ def test_configure_accepts_more_rounds_with_a_fitted_cohort_size(has_revocation)
         cluster.run_command(commands.RevokeSensors(names[::12]), is_immediate=True)
     cluster.run_command(commands.Configure(rounds=90))
     assert cluster.state.next_parameters.settings.round_count == 90
+
+
+@known_issue
+def test_a_replaced_rollback_keeps_its_accuracy():
+    cluster, accuracies = AlarmCluster(), []
+    for _ in range(2):
+        cluster.deploy_release()
+        rows = asyncio.run(list_versions(cluster.state, 99))
+        accuracies.append(next(row for row in rows if row.source == "rollback").trusted_accuracy)
+    assert accuracies[1] == accuracies[0]
