@@ -57,3 +57,8 @@ The review also noted rules that the model takes from the product: a group comma
 
 The nodes sweep every second and wait 3 s for a leader, which saves time. The rule is committed by the test, not derived. It has no staged release, no moved sensor, and no node that hears gateways but no peer.
 A seed takes about 4 s of CPU.
+
+## New seeds
+
+1,800 seeds ran, and none differed: 4001 to 5600, and 5701 to 5900. The time ended before the rest of the 2,000. The fixes were still changing:
+the seeds to 4350 preceded both corrections for [staged releases](bugs/staged-release-ended-alarms.md), and those to 5600 the second one.
