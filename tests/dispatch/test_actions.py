@@ -226,6 +226,22 @@ def test_a_silence_is_closed_without_a_label(cluster):
     assert (cluster.list_alarms().silent_count, cluster.get_alarm(2).group_id) == (2, None)
 
 
+def test_an_assigned_silence_stays_listed_until_it_is_closed(cluster):
+    cluster.set_time(4)
+    cluster.wait_for(lambda: cluster.list_alarms().silent_count == 3)
+    cluster.run_action(commands.AssignAlarms, "1-s1", "2-s1", assignee="North")
+    cluster.report_nights(1, "Q", 4)
+    cluster.run_command(commands.RevokeSensors([cluster.sensors[2].name]))
+    cluster.scheduler.run_for(10)
+
+    def list_silences():
+        return sorted(cell for cell in cluster.list_cells("state", "status", "group_id") if "-s" in cell)
+
+    assert list_silences() == ["1-s1 clear assigned None", "2-s1 clear assigned None"]
+    cluster.close_alarms("1-s1", "2-s1", outcome="unknown")
+    assert list_silences() == []
+
+
 def test_a_repair_time_covers_every_reading_in_the_clusters_zone():
     calendar, midnight_s = load_calendar("Europe/Oslo"), 1_792_879_200  # of 2026-10-25, which has 25 hours
     texts = "2026-10-25", "yesterday", "2026-10-25 02:30", "2026-10-25T02:30Z"
