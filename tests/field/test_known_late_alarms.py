@@ -1,0 +1,93 @@
+"""Alarms and events that are late or wrong (README.md#known-issues). Each first case is a control."""
+
+import numpy as np
+import pytest
+
+from maskvote.cloud.api import webhook_delivery
+from maskvote.cloud.reports import record_store
+from maskvote.cloud.state import commands
+from maskvote.field import background
+from maskvote.field.night_calendar import DAY_S
+from maskvote.model.clips import LabelledClips, encode_clips
+from maskvote.protocol.reports import Batch, BatchSource, Report, Stamp
+from tests.dispatch import test_webhook_delivery as delivery
+from tests.field import test_rollout_rules
+from tests.field.alarm_harness import AlarmCluster
+from tests.reports.report_harness import JOURNAL_ID, ReportCluster, restart_machines
+from tests.reports.test_receipt_times import date_batches, set_clocks
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+clock, harness = delivery.clock, delivery.harness
+score_clips_by_their_features = test_rollout_rules.score_clips_by_their_features
+
+
+@pytest.mark.parametrize("is_restarted_twice", [False, pytest.param(True, marks=known_issue)])
+def test_a_gateway_that_restarts_in_an_outage_merges_no_nights(is_restarted_twice):
+    """Gateway 0 runs throughout, and has the time of each receipt."""
+    cluster, times_s = ReportCluster(), []
+    for cloud in cluster.clouds:
+        cloud.kill()
+    if is_restarted_twice:
+        restart_machines(cluster.gateways[1])
+    for number in range(4):
+        set_clocks(cluster, number * DAY_S)
+        stamp = Stamp(1 + number, 60 * number)
+        report = Report(JOURNAL_ID, stamp, 0, number, (Batch(BatchSource.STAMPS, stamp, stamp, 1),))
+        for gateway in range(2):
+            cluster.submit_report(report, gateway=gateway)
+        times_s.append(cluster.now_s + number * DAY_S)
+        cluster.scheduler.run_for(3)
+    restart_machines(cluster.gateways[1], *cluster.clouds)
+    cluster.wait_for_numbers(range(4))
+    cluster.scheduler.run_for(10)
+    assert [date.time_s for date in date_batches(cluster, 0)] == pytest.approx(times_s, abs=120)
+
+
+@pytest.mark.parametrize("max_fact_count", [1024, pytest.param(0, marks=known_issue)])
+def test_a_new_leak_overtakes_quiet_reports_for_large_records(monkeypatch, max_fact_count):
+    """With `max_fact_count` 0 every record is large, as with five stamped clips a night."""
+    cluster = AlarmCluster(3, 12)
+    for sensor in range(12):
+        cluster.report_nights(sensor, "Q", -3)
+    monkeypatch.setattr(record_store, "MAX_SMALL_FACT_COUNT", max_fact_count)
+    monkeypatch.setattr(record_store, "LARGE_RECORD_SHARE", 0.15 / 1000)  # Each sensor stands for 1,000.
+    for sensor in range(1, 12):
+        cluster.report_nights(sensor, "Q")
+    cluster.report_nights(0, "LLL")
+    cluster.scheduler.run_for(7)
+    assert cluster.list_history() == ["1 leak"]
+
+
+@pytest.mark.parametrize("wrong_label_count", [0, pytest.param(3, marks=known_issue)])
+def test_the_threshold_follows_a_season_despite_wrong_trusted_labels(monkeypatch, wrong_label_count):
+    """The whole fleet scores slightly above 0, without a leak."""
+    monkeypatch.setattr(background, "MIN_SENSOR_COUNT", 3)
+    cluster = AlarmCluster()
+    trusted = cluster.state.trusted
+    leaks = np.random.default_rng(1).normal(1, 1, (wrong_label_count, *trusted.features.shape[1:]))
+    features = np.concatenate([trusted.features, leaks.astype(np.float32)])
+    labels = np.append(trusted.labels, np.zeros(wrong_label_count, np.bool_))
+    cluster.run_command(commands.Retrain(encode_clips(LabelledClips(features, labels)), True))
+    cluster.deploy_release()
+    for sensor in range(3):
+        cluster.scripts[sensor].release = cluster.take_snapshot().release_number
+        cluster.report_nights(sensor, "QQQF")
+    cluster.wait_for(lambda: cluster.take_snapshot().policy.offsets)
+    for day in (1, 2):
+        cluster.set_time(day)
+        for sensor in range(3):
+            cluster.report_nights(sensor, "F", day)
+    assert cluster.list_alarms().leak_count == 0
+
+
+@pytest.mark.parametrize("refusal_delay_s", [0, pytest.param(20, marks=known_issue)])
+def test_a_slowly_refused_event_delays_no_other_alarm(harness, refusal_delay_s):
+    harness.webhook.refused = {"A:1", "B:1"}
+    harness.webhook.hanging = {"A:1", "B:1"}
+    harness.add_events("A:1")
+    harness.run_for(0.1 + refusal_delay_s)
+    message = harness.outbox.find_next_message("A")
+    harness.deliverer._record_outcome(webhook_delivery.Outcome(message, "HTTP status 504"))
+    harness.add_events("B:1", "C:1")
+    harness.run_for(10)
+    assert harness.webhook.accepted == ["C:1"]
