@@ -20,7 +20,7 @@ Only the chosen one was built.
 ## Design
 
 - A cloud node merges at once while a record is small and its sensor within 2% of the time. Otherwise the report goes to a local table, in the cursor's transaction, and all of
-  that sensor's waiting reports later share one merge. Large records get 15% together. The derivation and the peers' merges follow a change of the row, so they are paced too.
+  that sensor's waiting reports later share one merge. Large records get 15% together, and those with a suspect batch another 15%. The derivation and the peers' merges follow a change of the row, so they are paced too.
 - Costs are counts of facts at 25 µs each, not measured times, so the deterministic simulation repeats.
 - At 4,096 waiting batches the node names the sensor to its gateways, which stop acknowledging. At 8,192 it merges regardless, which costs no more than those reports' own size.
 - Many small records can still saturate the cloud. A gateway that has been behind for 5 s with every cloud node therefore refuses the sensors that have exceeded their own rate.
@@ -38,4 +38,7 @@ One sensor filled its record within its budget, and then sent 150 small reports.
 and the first two new leaks took 42 and 13 s. Priority now ends at a weight, which one such report exceeds: 11 leaks then took 1.3 to 2.7 s. There was no election.
 The nodes stayed busy throughout, and the gateways refused over half of the flood. 20,000 such sensors in a fleet of 200,000 were not run.
 
-Still open: a node that returns from an outage merges its peers' large records without this pacing, and one derivation of a full record takes 0.1 to 0.2 s.
+An independent test showed that five stamped clips a night make every honest record large. With one queue, a new leak in a fleet of 1,000 was then unlisted after 90 s, against 1 s in 0.4.0.
+Suspect batches therefore have their own queue. Giving them strict priority would let tampered sensors starve the quiet nights of all others.
+
+Still open: quiet nights of large records merge at about 4 sensors a second, also on an idle node. A node that returns from an outage merges its peers' large records without this pacing, and one derivation of a full record takes 0.1 to 0.2 s.

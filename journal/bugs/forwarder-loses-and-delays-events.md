@@ -17,6 +17,7 @@ Pages are now fetched in a thread, since a cluster that did not answer also held
 - It used aiohttp, which handles interim responses, but refuses an accepted event's reply for a long header, a body after 204 or a wrong length. The event then repeated forever, so the client is `http.client` again.
 - After one stall, the overlapping retries kept a webhook with one worker busy with abandoned requests for good. After a timeout that no later request has overtaken, only one retry now runs at a time.
   Limiting first attempts too made each hanging event delay a new alarm by 30 s. They need no limit, since each adds its load only once.
+  Taking a slow refusal for the webhook's usual speed delayed other alarms by 100 s, so only an accepted request sets that.
 
 **Rejected.** A fixed number of parallel requests would time out at a slow webhook that serves one at a time, and then repeat events without end.
 Stored retry times would cost a synced write per failure, and a restart may as well try each alarm at once.

@@ -43,7 +43,7 @@ def test_a_gateway_that_restarts_in_an_outage_merges_no_nights(is_restarted_twic
     assert [date.time_s for date in date_batches(cluster, 0)] == pytest.approx(times_s, abs=120)
 
 
-@pytest.mark.parametrize("max_fact_count", [1024, pytest.param(0, marks=known_issue)])
+@pytest.mark.parametrize("max_fact_count", [1024, 0])
 def test_a_new_leak_overtakes_quiet_reports_for_large_records(monkeypatch, max_fact_count):
     """With `max_fact_count` 0 every record is large, as with five stamped clips a night."""
     cluster = AlarmCluster(3, 12)
@@ -58,7 +58,21 @@ def test_a_new_leak_overtakes_quiet_reports_for_large_records(monkeypatch, max_f
     assert cluster.list_history() == ["1 leak"]
 
 
-@pytest.mark.parametrize("wrong_label_count", [0, pytest.param(3, marks=known_issue)])
+@known_issue
+def test_an_idle_node_merges_quiet_reports_for_large_records_promptly(monkeypatch):
+    cluster = AlarmCluster(3, 12)
+    for sensor in range(12):
+        cluster.report_nights(sensor, "Q", -3)
+    previous_nights = cluster.take_snapshot().summaries["night"].copy()
+    monkeypatch.setattr(record_store, "MAX_SMALL_FACT_COUNT", 0)
+    monkeypatch.setattr(record_store, "LARGE_RECORD_SHARE", 0.15 / 1000)  # Each sensor stands for 1,000.
+    for sensor in range(12):
+        cluster.report_nights(sensor, "Q")
+    cluster.scheduler.run_for(7)
+    assert (cluster.take_snapshot().summaries["night"] > previous_nights).all()
+
+
+@pytest.mark.parametrize("wrong_label_count", [0, 3])
 def test_the_threshold_follows_a_season_despite_wrong_trusted_labels(monkeypatch, wrong_label_count):
     """The whole fleet scores slightly above 0, without a leak."""
     monkeypatch.setattr(background, "MIN_SENSOR_COUNT", 3)
@@ -80,7 +94,7 @@ def test_the_threshold_follows_a_season_despite_wrong_trusted_labels(monkeypatch
     assert cluster.list_alarms().leak_count == 0
 
 
-@pytest.mark.parametrize("refusal_delay_s", [0, pytest.param(20, marks=known_issue)])
+@pytest.mark.parametrize("refusal_delay_s", [0, 20])
 def test_a_slowly_refused_event_delays_no_other_alarm(harness, refusal_delay_s):
     harness.webhook.refused = {"A:1", "B:1"}
     harness.webhook.hanging = {"A:1", "B:1"}

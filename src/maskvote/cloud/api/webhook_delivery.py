@@ -20,7 +20,7 @@ from maskvote.errors import InputError
 REQUEST_TIMEOUT_S = 30.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 30.0
 # Requests overlap only once the latest seems to hang: it has lasted MIN_OVERLAP_DELAY_S, and
-# SLOW_REPLY_FACTOR times as long as the last answered one. So a merely slow webhook gets one at a time.
+# SLOW_REPLY_FACTOR times as long as the last accepted one. So a merely slow webhook gets one at a time.
 MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR = 0.5, 4
 LOG_INTERVAL_S = 1.0
 MEDIA_TYPE = "application/cloudevents+json; charset=utf-8"
@@ -152,10 +152,10 @@ class Deliverer:
         start_s, previous_delay_s = self._starts_s.pop(alarm_id), self._delays_s.pop(alarm_id, 0.0)
         if outcome.problem is None or now_s - start_s < REQUEST_TIMEOUT_S:
             self._answered_start_s, self._is_stalled = max(self._answered_start_s, start_s), False
-            self._overlap_delay_s = max(MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR * (now_s - start_s))
         elif start_s > self._answered_start_s:
             self._is_stalled = True
         if outcome.problem is None:
+            self._overlap_delay_s = max(MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR * (now_s - start_s))
             # If an earlier event has arrived during the request, this one must follow it again.
             if self._outbox.find_next_message(alarm_id) == outcome.message:
                 self._outbox.record_delivery(outcome.message)

@@ -11,6 +11,7 @@ from maskvote.model.model_file import Model, predict_clips
 
 # Beyond these shares of errors, a label of the trusted clips does not describe the release's scores.
 MAX_FALSE_POSITIVE_SHARE, MAX_MISSED_LEAK_SHARE = 0.15, 0.5
+MIN_NEGATIVE_SHARE = 0.2  # Fewer clips that a release calls quiet are its errors, and no usual background.
 ROLLOUT_NOTE = "new alarms wait until most sensors have reported with this release, unless they are loud"
 PARTIAL_SAMPLE_NOTE = (
     "too few sensors have reported with this release to lower the earlier release's threshold"
@@ -25,7 +26,7 @@ def score_trusted_clips(model: Model, trusted: LabelledClips) -> TrustedScores:
     bins = compute_score_bins(predict_clips(model, trusted.features)[0], model.publication.threshold)
     is_leak, is_no_leak, is_positive = trusted.labels, ~trusted.labels, bins > THRESHOLD_BIN
     if (is_no_leak & is_positive).sum() > MAX_FALSE_POSITIVE_SHARE * is_no_leak.sum():
-        is_no_leak = np.zeros_like(is_no_leak)
+        is_no_leak = ~is_positive & ((~is_positive).mean() >= MIN_NEGATIVE_SHARE)
     if (is_leak & ~is_positive).sum() > MAX_MISSED_LEAK_SHARE * is_leak.sum():
         is_leak = is_positive
     return TrustedScores(model.version, bins[is_leak].tobytes(), bins[is_no_leak].tobytes())

@@ -6,7 +6,7 @@ keeps the deterministic simulation repeatable.
 """
 
 import heapq
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -33,7 +33,8 @@ from maskvote.runtime.store import MAX_KEY, scan_intact_rows
 
 DEFERRED_TABLE = "deferred_reports"
 SECONDS_PER_FACT, BASE_FACT_COUNT = 25e-6, 40  # of one merge and its derivation
-# A record of 91 nights has about 400 facts. All larger ones together get LARGE_RECORD_SHARE of the time.
+# A record of 91 nights has about 400 facts. All larger ones together get LARGE_RECORD_SHARE of the time, and
+# those with a suspect batch as much again, so that a new leak does not wait for a fleet's quiet nights.
 MAX_SMALL_FACT_COUNT = 1024
 SENSOR_SHARE, LARGE_RECORD_SHARE = 0.02, 0.15
 BURST_S = 10.0  # A sensor with a small record may use its share of this time in advance.
@@ -61,6 +62,7 @@ class _DeferredRow(msgspec.Struct, frozen=True, array_like=True):
     weight: int
     gateways: set[int]
     reports: msgspec.Raw
+    is_suspect: bool = False
 
 
 _decode_row = msgspec.msgpack.Decoder(_DeferredRow).decode
@@ -70,6 +72,13 @@ _decode_row = msgspec.msgpack.Decoder(_DeferredRow).decode
 class _Backlog:
     weight: int = 0
     gateways: set[int] = field(default_factory=set)
+    is_suspect: bool = False
+
+
+@dataclass
+class _LargeRecordQueue:
+    sensors: OrderedDict[int, None] = field(default_factory=OrderedDict)
+    next_merge_s: float = 0.0
 
 
 class RecordTable(ReplicatedTable):
@@ -89,9 +98,8 @@ class RecordTable(ReplicatedTable):
         self._backlogs: dict[int, _Backlog] = {}  # by sensor
         # A sensor with a backlog is in one of these: a heap by time, or due and awaiting LARGE_RECORD_SHARE.
         self._due_times: list[tuple[float, int]] = []
-        self._large_sensors: deque[int] = deque()
+        self._quiet_queue, self._suspect_queue = _LargeRecordQueue(), _LargeRecordQueue()
         self._repaid_times_s: dict[int, float] = {}  # by sensor: when its share has covered its merges
-        self._next_large_merge_s = 0.0
         self._timer: Timer | None = None
         self._load_backlogs(sensor_count)
 
@@ -116,7 +124,13 @@ class RecordTable(ReplicatedTable):
         backlog = self._backlogs[sensor]
         backlog.weight += weight
         backlog.gateways.add(gateway)
-        row = _DeferredRow(backlog.weight, backlog.gateways, msgspec.Raw(msgspec.msgpack.encode(deferred)))
+        backlog.is_suspect |= any(is_suspect(batch) for _, report in reports for batch in report.batches)
+        if backlog.is_suspect and sensor in self._quiet_queue.sensors:
+            del self._quiet_queue.sensors[sensor]
+            self._suspect_queue.sensors[sensor] = None
+            self._schedule_step()
+        encoded = msgspec.Raw(msgspec.msgpack.encode(deferred))
+        row = _DeferredRow(backlog.weight, backlog.gateways, encoded, backlog.is_suspect)
         self._host.store.put(DEFERRED_TABLE, sensor, msgspec.msgpack.encode(row))
         self._host.counters["deferred_reports"] += len(reports)
         return weight + (self._merge_backlog(sensor) if backlog.weight >= MAX_WEIGHT else 0)
@@ -213,7 +227,7 @@ class RecordTable(ReplicatedTable):
         for start, stop in pairwise([*starts, MAX_KEY]):
             for sensor, value in scan_intact_rows(self._host.store, DEFERRED_TABLE, start, stop)[0]:
                 row = _decode_row(value)
-                self._queue_sensor(sensor, _Backlog(row.weight, row.gateways))
+                self._queue_sensor(sensor, _Backlog(row.weight, row.gateways, row.is_suspect))
 
     def _queue_sensor(self, sensor: int, backlog: _Backlog) -> None:
         self._backlogs[sensor] = backlog
@@ -224,21 +238,22 @@ class RecordTable(ReplicatedTable):
         if self._timer is not None:
             self._timer.cancel()
         times_s = [time_s for time_s, _ in self._due_times[:1]]
-        times_s += [self._next_large_merge_s] * bool(self._large_sensors)
+        times_s += [queue.next_merge_s for queue in (self._suspect_queue, self._quiet_queue) if queue.sensors]
         delay_s = max(0.0, min(times_s, default=0.0) - self._host.clock.get_time_s())
         self._timer = self._host.clock.call_later(delay_s, self._run_step) if times_s else None
 
     def _run_step(self) -> None:
         """Merge at most one backlog."""
         now_s = self._host.clock.get_time_s() + TIMER_TOLERANCE_S
-        if self._large_sensors and now_s >= self._next_large_merge_s:
-            sensor = self._large_sensors.popleft()
-            fact_count = self._finish_backlog(sensor)
-            self._next_large_merge_s = now_s + fact_count * SECONDS_PER_FACT / LARGE_RECORD_SHARE
+        queues = self._suspect_queue, self._quiet_queue
+        if queue := next((queue for queue in queues if queue.sensors and now_s >= queue.next_merge_s), None):
+            fact_count = self._finish_backlog(queue.sensors.popitem(last=False)[0])
+            queue.next_merge_s = now_s + fact_count * SECONDS_PER_FACT / LARGE_RECORD_SHARE
         elif self._due_times and now_s >= self._due_times[0][0]:
             _, sensor = heapq.heappop(self._due_times)
             if count_facts(self.get_row(sensor)) + self._backlogs[sensor].weight > MAX_SMALL_FACT_COUNT:
-                self._large_sensors.append(sensor)
+                queue = self._suspect_queue if self._backlogs[sensor].is_suspect else self._quiet_queue
+                queue.sensors[sensor] = None
             else:
                 self._finish_backlog(sensor)
         self._schedule_step()
