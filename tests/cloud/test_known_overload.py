@@ -20,7 +20,6 @@ known_issue = pytest.mark.xfail(
 )
 
 
-@known_issue
 def test_a_silent_fleet_does_not_delay_a_leak(monkeypatch):
     cluster = AlarmCluster(3, 40)
     monkeypatch.setattr(monitor, "UPDATES_PER_STEP", 1)

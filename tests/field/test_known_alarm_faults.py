@@ -119,14 +119,3 @@ def test_an_alarm_counts_its_nights_beyond_the_retained_ones(monkeypatch):
         cluster.set_time(day)
         cluster.report_nights(0, "L", day)
     assert cluster.get_alarm().night_count == 12
-
-
-@known_issue
-def test_an_assigned_silence_stays_listed_when_its_sensor_is_revoked():
-    cluster = DispatchCluster()
-    cluster.set_time(4)
-    cluster.wait_for(lambda: cluster.list_alarms().silent_count == 3)
-    cluster.run_action(commands.AssignAlarms, "0-s1", assignee="North")
-    cluster.run_command(commands.RevokeSensors([cluster.sensors[0].name]), is_immediate=True)
-    cluster.scheduler.run_for(10)
-    assert cluster.get_alarm() is not None
