@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from benchmarks.attacks.cases import build_scenario
 from maskvote.aggregation.config import RuleConfig
-from maskvote.aggregation.threshold_median import combine_statistics
+from maskvote.aggregation.threshold_median import Median, combine_statistics, move_threshold_offset
 from maskvote.training.cohort import (
     STRATUM_COUNT,
     CohortIndex,
@@ -60,8 +60,12 @@ class Fleet:
         voters, statistics = ({key: items[row] for key, row in rows.items()} for items in (sensors, values))
         return combine_statistics(RuleConfig(), self.cohort.plan, self.cells, voters, statistics)
 
-    def run_rounds(self, is_liar, lie, period=1, silent_share=0.0, turnout=0.6):
-        """Return the mean (median, risk) of the rounds in which the liars vote: each `period`-th."""
+    def run_rounds(self, *arguments, **options):
+        """Return the mean (median, risk) of `list_medians`."""
+        return np.mean([(item.value, item.risk) for item in self.list_medians(*arguments, **options)], axis=0)
+
+    def list_medians(self, is_liar, lie, period=1, silent_share=0.0, turnout=0.6):
+        """Return the medians of the rounds in which the liars vote: each `period`-th."""
         rng, cohort, medians = np.random.default_rng(0), self.cohort, []
         is_silent = self.mark_silent_sensors(silent_share)
         for step in range(1, 11):
@@ -72,7 +76,7 @@ class Fleet:
                 values = np.where(is_liar[sensors], lie, rng.standard_normal(len(sensors)))
                 medians.append(self.combine_values(sensors, values.astype(np.float16)))
             cohort = advance_cohort(cohort, self.cells, sensors)
-        return np.mean(medians, axis=0)
+        return medians
 
 
 @cache
@@ -164,6 +168,32 @@ def test_attackers_who_alone_have_a_statistic_have_the_full_risk():
     fleet = create_fleet("equal")
     values = np.where(fleet.mark_attackers(0.1), LIE, np.nan).astype(np.float16)
     assert fleet.combine_values(np.arange(len(values)), values).risk == 1
+
+
+def compute_offset(medians, shift):
+    """The honest statistics' mean is `shift`."""
+    offset = 0.0
+    for median in medians:
+        shifted = Median(median.value + shift, median.risk, median.safe_value + shift)
+        offset = move_threshold_offset(offset, shifted, 0.0, 400)
+    return offset
+
+
+@pytest.mark.parametrize("layout", ["full size", "spread", "equal"])
+def test_abstentions_do_not_freeze_the_threshold(layout):
+    """No sensor lies. 60% abstain, and 60% of the others meet a deadline."""
+    fleet = create_fleet(layout)
+    no_liars = np.zeros(len(fleet.cells), np.bool_)
+    expected = compute_offset(fleet.list_medians(no_liars, 0), -4)
+    assert compute_offset(fleet.list_medians(no_liars, 0, turnout=0.4 * 0.6), -4) < 0.6 * expected < 0
+
+
+@pytest.mark.parametrize("turnout", [0.02, 0.1, 0.24])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_attackers_among_few_statistics_cannot_forge_the_safe_value(layout, turnout):
+    fleet = create_fleet(layout)
+    medians = fleet.list_medians(fleet.mark_attackers(0.1), -LIE, turnout=turnout)
+    assert min(median.safe_value for median in medians) > -4
 
 
 @given(st.dictionaries(st.integers(0, sum(UNEVEN_SIZES) - 1), st.floats(width=16)))

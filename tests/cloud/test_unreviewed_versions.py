@@ -210,3 +210,13 @@ def test_review_rounds_before_the_labelled_ones_do_not_dilute_their_risk():
     state = cluster.state.learning.optimizer
     assert optimizer.get_mean_risk(state) == 1
     assert optimizer.get_start_levels(cluster.state.parameters.settings, state) == start.levels
+
+
+def test_a_second_rollback_to_a_version_of_0_4_0_is_retracted(distilled_shares, monkeypatch):
+    monkeypatch.setattr(records, "summarize_optimizer", lambda _: None)  # Release 0.4.0 stored no summary.
+    cluster = AttackedCluster()
+    cluster.run_to_step(PHASE_STEPS["review"])
+    for step in (2, LABELLED_ROUND_COUNT):
+        cluster.run_command(commands.RollBack(cluster.versions[step].number))
+        cluster.wait_for_release()
+    assert cluster.measure_kept_share(distilled_shares[-1]) < MAX_KEPT_SHARE

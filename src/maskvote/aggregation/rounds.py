@@ -26,11 +26,10 @@ from maskvote.aggregation.rule import (
     RoundPlan,
     Voters,
 )
-from maskvote.aggregation.threshold_median import combine_statistics
+from maskvote.aggregation.threshold_median import combine_statistics, move_threshold_offset
 from maskvote.model.clips import LabelledClips, subsample_clips
 from maskvote.model.settings import Rule, TrainingSettings
 from maskvote.release.gate import measure_accuracy
-from maskvote.release.threshold import update_threshold_offset
 from maskvote.training.cohort import STRATUM_COUNT, Cohort, Indexes
 from maskvote.training.optimizer import (
     apply_posterior,
@@ -110,8 +109,7 @@ def complete_round(
         RuleConfig(), context.cohort.plan, context.sensor_cells, voters, statistics or {}
     )
     if median is not None:
-        risk = max(median.risk, result.majority_risk)
-        offset = update_threshold_offset(optimizer.threshold_offset, median.value, risk, len(trusted))
+        offset = move_threshold_offset(optimizer.threshold_offset, median, result.majority_risk, len(trusted))
         optimizer = msgspec.structs.replace(optimizer, threshold_offset=offset)
     publication = create_publication(settings, optimizer, trusted)
     diagnostics = RoundDiagnostics(

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.rule import Voters
+from maskvote.release.threshold import update_threshold_offset
 from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT, CohortPlan, Indexes, count_cell_sensors
 
 Weights = NDArray[np.float64]
@@ -27,13 +28,19 @@ MIN_LIMIT_LEVEL = 0.6  # The limits are no nearer to the median, so that they se
 # Attackers can move a limit to these quantiles of the honest values. A high threshold costs up to 7 points,
 # and a low one under 2, because the trusted clips' false positives bound it.
 LOWEST_FORGED_LEVEL, HIGHEST_FORGED_LEVEL = 0.2, 0.65
+MIN_HONEST_SHARE = 0.05  # At least this share of the weight is honest, and not above `Median.safe_value`.
 
 
 class Median(NamedTuple):
-    """`risk`, from 0 to 1, is how far tampered sensors could have had most of the weight."""
+    """`risk`, from 0 to 1, is how far tampered sensors could have had most of the weight.
+
+    Whatever the risk, they cannot put `safe_value` below every honest statistic, so it may lower the
+    threshold. It is at least `value`, and infinite if they could have nearly all the weight.
+    """
 
     value: float
     risk: float
+    safe_value: float
 
 
 def _bound_attacker_weight(costs: Weights, gains: Weights, budget: float) -> float:
@@ -89,7 +96,11 @@ def combine_statistics(
     attacker_weight = attacker_count * float((cells["length"] / cells["vote_limit"]).max())
     share = min(1.0, attacker_weight / weights.sum())
     deviation = np.sqrt(share * (1 - share) * (weights @ (weights - 1).clip(0))) / weights.sum()
-    risk = float(np.interp(share + DEVIATION_COUNT * deviation, RISKY_SHARES, (0, 1)))
+    share += DEVIATION_COUNT * deviation
+    risk, safe_level = float(np.interp(share, RISKY_SHARES, (0, 1))), share + MIN_HONEST_SHARE
+    safe_value = np.inf
+    if safe_level < 1:
+        safe_value = float(np.quantile(values, safe_level, weights=weights, method="inverted_cdf"))
 
     # For the limits, a district weighs its size whatever its turnout, up to the largest that is not removed.
     present, districts = np.unique(cell_indexes // STRATUM_COUNT, return_inverse=True)
@@ -110,4 +121,16 @@ def combine_statistics(
     lower_level = _compute_limit_level(lower_share, 1 - HIGHEST_FORGED_LEVEL)
     upper = _find_upper_limit(values, capped, districts, removed_count, upper_level)
     lower = -_find_upper_limit(-values[::-1], capped[::-1], districts[::-1], removed_count, lower_level)
-    return Median(min(max(median, lower), upper), risk)
+    value = min(max(median, lower), upper)
+    return Median(value, risk, max(value, safe_value))
+
+
+def move_threshold_offset(offset: float, median: Median, majority_risk: float, trusted_count: int) -> float:
+    """Return the offset after a round. `majority_risk` is that of the round's votes.
+
+    An offset that stays at 0 is the whole loss, so a risky median does not prevent a safe decrease.
+    """
+    return min(
+        update_threshold_offset(offset, median.value, max(median.risk, majority_risk), trusted_count),
+        update_threshold_offset(offset, median.safe_value, majority_risk, trusted_count),
+    )

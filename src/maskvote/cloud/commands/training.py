@@ -81,10 +81,16 @@ def _estimate_summary(state: ClusterState, publication: Publication) -> Optimize
     """Return a summary that no attacker has influenced, for a version whose entry has none.
 
     A step among the current schedule's labelled rounds gets their risk, and is retracted toward version 0.
+    Before the first of those rounds the risk is unknown, and so 1.
     """
-    optimizer = state.learning.optimizer
-    is_unreviewed = 0 < publication.step <= (optimizer.teacher.step if optimizer.teacher else optimizer.step)
-    risk = get_mean_risk(optimizer) if is_unreviewed else 0.0
+    optimizer, settings = state.learning.optimizer, state.parameters.settings
+    # A rollback lowers optimizer.step, so later steps can also be labelled ones.
+    last_labelled_step = max(optimizer.step, settings.round_count - settings.review_round_count)
+    if optimizer.teacher:
+        last_labelled_step = optimizer.teacher.step
+    risk = 0.0
+    if 0 < publication.step <= last_labelled_step:
+        risk = get_mean_risk(optimizer) if optimizer.step else 1.0
     return OptimizerSummary(0.0, risk, b"", publication.threshold)
 
 
