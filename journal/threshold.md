@@ -118,6 +118,17 @@ We did not take it, because attackers in half of each small district then captur
 
 Without attackers, we scored one release at the old and the new offset: `field`, `hydrophone` and `utility`, 600 sensors in 12 uneven districts, all or 2% labelled, seeds 4001 to 4003. The accuracy changed by -0.02 to +0.18.
 
+## Abstentions
+
+The first form of that risk stopped the offset altogether. With 59% of the sensors abstaining, a tenth of the fleet is nearly half of a round's statistics, so the offset stayed at 0 without any attacker.
+We had taken a frozen offset for the safe side, although the table above says that it is the whole loss. The risk now stops only increases. A decrease follows the quantile just above the attackers' greatest share, which is never below all honest values.
+
+| 400 `utility` sensors, loud trusted leaks | 0.4.0 or attack-free | Frozen by the risk | Now |
+|---|---|---|---|
+| 59% abstain, seed 4101 | 80.3 | 77.4 | 79.9 |
+| 59% abstain, seed 4102 | 80.5 | 74.2 | 80.2 |
+| 45% abstain and a tenth stays offline, seed 4102 | 81.5 | 75.2 | 80.6 |
+
 **Still open,** each with an expected failure. In the uneven fleet, both gateways can lower the median, and so can attackers who are 70% of all six small districts. Both give the same statistics as the other's attack with the opposite sign.
 The limit on trusted false positives bounds the loss, to 1.6 points above. In a fleet of 180, 10 and 10, the large district's gateway owns the median, because the tenth could be all the rest.
 Not tried: pooling the last five rounds by sensor, which would show that the small districts have more voters than can attack.

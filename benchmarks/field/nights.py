@@ -5,7 +5,7 @@ Usage: python -m benchmarks.field.nights [--seed 911] [--sensors 2000] [--liar-s
 A survey labels some sensors, and the first release is trained. Leaks start. Crews inspect each alarm on the
 next day, and their findings are imported. The season changes. After the drift alert, crews survey
 `--drift-survey-share` of the sensors, as the alert advises, and the fleet retrains. With `--overrule-gate`,
-the operator deploys a version that the gate has not released.
+the operator deploys a version that the gate has not released, or whose stage waits for approval.
 """
 
 import argparse
@@ -212,6 +212,9 @@ class Month:
                 if self._options.overrule_gate:
                     self._nodes.run_command("rollback", match[1])
                     continue
+            if self._options.overrule_gate and status.progress.is_stage_overdue:
+                self._nodes.run_command("approve", str(status.progress.staged_version))
+                continue
             self._runner.run(self._sensors.run_due_wakes())
             step_s = self._options.step_s
             if status.progress.phase != "finished":  # Reach each deadline through the end of the wake window.

@@ -36,7 +36,7 @@ def test_running_dashboard_loads_a_renewed_certificate(cluster, monkeypatch):
         wait_until(lambda: b"the credential expired on" in relay.fetch_page(), "the refusal")
         renew_operators(cluster, monkeypatch, -1, 400)
         wait_until(lambda: b"gateway" in (page := relay.fetch_page()) and b"expired" not in page, "the page")
-        assert b"sensor_id" in relay.fetch_download("suspects")
+        assert b"sensor_id" in relay.fetch_download("suspects", {})
 
 
 class FutureDatetime(datetime.datetime):

@@ -13,6 +13,7 @@ import msgspec
 from maskvote.cloud.gateways import fan_out, publisher
 from maskvote.cloud.state import commands
 from maskvote.protocol.backhaul_messages import RoundPreparation, RoundUpdate
+from maskvote.protocol.report_backhaul import BucketRows
 from maskvote.simulation.deterministic.backhaul import SimulatedTransport
 from maskvote.simulation.deterministic.deployment import CLOUD_CONFIG
 from maskvote.simulation.deterministic.scheduler import Scheduler
@@ -22,6 +23,9 @@ from tests.simulation.deterministic.scenarios import commit_rounds
 SMALL_COUNT, LARGE_COUNT = 36, 144
 # A linear cost grows 4 times, and a quadratic one 16 times. Costs below the minimum are constants.
 MAX_GROWTH_FACTOR, MIN_COST = 8, 20 * LARGE_COUNT
+# Races decide which of the 6 ordered pairs of cloud nodes pull the contacts after each of the 3 times that
+# the gateways connect. So the number of those replies has a constant limit, and the largest one is compared.
+MAX_BUCKET_REPLY_COUNT = 6 * 3
 
 
 @contextmanager
@@ -38,7 +42,12 @@ def count_costs(costs, monkeypatch):
         return count_line if is_counted else None
 
     def send_counted(transport, peers, message):
-        costs[type(message).__name__] += len(peers) * len(msgspec.msgpack.encode(message))
+        name, size_bytes = type(message).__name__, len(peers) * len(msgspec.msgpack.encode(message))
+        if isinstance(message, BucketRows):
+            costs[name] = max(costs[name], size_bytes)
+            costs["BucketRows count"] += 1
+        else:
+            costs[name] += size_bytes
         send(transport, peers, message)
 
     send, previous_trace = SimulatedTransport.send, sys.gettrace()
@@ -74,6 +83,7 @@ def measure_costs(gateway_count, monkeypatch):
 def test_no_function_and_no_message_type_costs_the_square_of_the_gateway_count(monkeypatch):
     small, large = (measure_costs(count, monkeypatch) for count in (SMALL_COUNT, LARGE_COUNT))
     assert large["Publisher._send_update"] > 3 * small["Publisher._send_update"] > 0
+    assert large["BucketRows count"] <= MAX_BUCKET_REPLY_COUNT
     growth = {name: (small[name], cost) for name, cost in large.items() if cost > MIN_COST}
     assert not {name: pair for name, pair in growth.items() if pair[1] > MAX_GROWTH_FACTOR * pair[0]}
 

@@ -72,7 +72,7 @@ def test_an_idle_node_merges_quiet_reports_for_large_records_promptly(monkeypatc
     assert (cluster.take_snapshot().summaries["night"] > previous_nights).all()
 
 
-@pytest.mark.parametrize("wrong_label_count", [0, 3])
+@pytest.mark.parametrize("wrong_label_count", [0, 3, pytest.param(30, marks=known_issue)])
 def test_the_threshold_follows_a_season_despite_wrong_trusted_labels(monkeypatch, wrong_label_count):
     """The whole fleet scores slightly above 0, without a leak."""
     monkeypatch.setattr(background, "MIN_SENSOR_COUNT", 3)

@@ -4,6 +4,7 @@ import pytest
 
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.reports import catch_up, service
+from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.records import Record
 from maskvote.protocol.report_backhaul import BucketRows
 from maskvote.runtime.store import find_damaged_rows
@@ -140,6 +141,19 @@ def test_a_barrier_includes_a_row_that_only_a_peer_has():
     number = barrier.start_barrier()
     cluster.wait_until(lambda: None if barrier.is_barrier_passed(number) else "it pulls", 1, 0.001)
     assert cluster.list_numbers(0) == [0, 1]
+
+
+def test_a_barrier_awaits_a_row_that_was_found_damaged_after_its_pass():
+    cluster = create_cluster()
+    cloud = cluster.clouds[0]
+    barrier = cloud.node.reports.catch_up
+    number = barrier.start_barrier()
+    cluster.wait_until(lambda: None if barrier.is_barrier_passed(number) else "it pulls", 1, 0.001)
+    cloud.damage_row(RECORD_TABLE, 0)
+    assert cloud.node.reports.tables[RECORD_TABLE].get_row(0) == b""
+    assert not barrier.is_barrier_passed(number)
+    cluster.wait_until(lambda: None if barrier.is_barrier_passed(number) else "it pulls", 2, 0.001)
+    assert cluster.list_numbers(0) == [0]
 
 
 def test_a_copy_includes_the_cursors_so_that_no_report_is_read_again():

@@ -150,8 +150,12 @@ class CatchUp:
 
     def is_barrier_passed(self, number: int) -> bool:
         """Whether this node is current, and has all rows that its live peers had at `start_barrier`."""
-        sessions = [session for peer, session in self._sessions.items() if self._log.is_peer_live(peer)]
-        are_passes_complete = all(item.is_pass_complete and item.pass_number >= number for item in sessions)
+        sessions = {peer: session for peer, session in self._sessions.items() if self._log.is_peer_live(peer)}
+        are_passes_complete = all(
+            # A damaged row may have been deleted since the session's pass ended, and must be pulled again.
+            item.is_pass_complete and item.pass_number >= number and self._exchanges.is_pass_complete(peer)
+            for peer, item in sessions.items()
+        )
         return self.is_current and bool(sessions) and are_passes_complete
 
     def handle_connect(self, peer: str) -> None:
