@@ -41,4 +41,7 @@ The nodes stayed busy throughout, and the gateways refused over half of the floo
 An independent test showed that five stamped clips a night make every honest record large. With one queue, a new leak in a fleet of 1,000 was then unlisted after 90 s, against 1 s in 0.4.0.
 Suspect batches therefore have their own queue. Giving them strict priority would let tampered sensors starve the quiet nights of all others.
 
-Still open: quiet nights of large records merge at about 4 sensors a second, also on an idle node. A node that returns from an outage merges its peers' large records without this pacing, and one derivation of a full record takes 0.1 to 0.2 s.
+A second test then filled that queue with ordinary uncertain clips: 104 s in a fleet of 2,000. We doubled the size of a small record, to seven clips a night. That only moves the limit, and doubles what a tampered sensor below it costs per merge.
+The pacing should use a node's idle time, which needs another design.
+
+Still open: large records merge at about 3 sensors a second in each queue, also on an idle node. A backup [lacks what only the peers have deferred](bugs/backup-omits-deferred-reports.md). A node that returns from an outage merges its peers' large records without this pacing, and one derivation of a full record takes 0.1 to 0.2 s.

@@ -212,7 +212,8 @@ class Month:
                 if self._options.overrule_gate:
                     self._nodes.run_command("rollback", match[1])
                     continue
-            if self._options.overrule_gate and status.progress.is_stage_overdue:
+            if self._options.overrule_gate and "waits for approval" in status.progress.release_note:
+                print(status.progress.release_note, flush=True)
                 self._nodes.run_command("approve", str(status.progress.staged_version))
                 continue
             self._runner.run(self._sensors.run_due_wakes())

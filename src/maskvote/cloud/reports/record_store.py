@@ -33,9 +33,10 @@ from maskvote.runtime.store import MAX_KEY, scan_intact_rows
 
 DEFERRED_TABLE = "deferred_reports"
 SECONDS_PER_FACT, BASE_FACT_COUNT = 25e-6, 40  # of one merge and its derivation
-# A record of 91 nights has about 400 facts. All larger ones together get LARGE_RECORD_SHARE of the time, and
-# those with a suspect batch as much again, so that a new leak does not wait for a fleet's quiet nights.
-MAX_SMALL_FACT_COUNT = 1024
+# A record of 91 nights has about 400 facts, or 1,911 if each of seven clips a night has its own report.
+# All larger ones together get LARGE_RECORD_SHARE of the time, and those with a suspect batch as much again,
+# so that a new leak does not wait for a fleet's quiet nights.
+MAX_SMALL_FACT_COUNT = 2048
 SENSOR_SHARE, LARGE_RECORD_SHARE = 0.02, 0.15
 BURST_S = 10.0  # A sensor with a small record may use its share of this time in advance.
 # At PAUSE_WEIGHT, the gateways leave a sensor's reports with the sensor. MAX_WEIGHT forces the merge, since
@@ -147,6 +148,7 @@ class RecordTable(ReplicatedTable):
 
     def repair_deferred_row(self, sensor: int) -> None:
         self._delete_deferred_reports(sensor)
+        self.deletion_count += 1  # A running backup must fail.
         self.on_loss(sensor)
 
     def forget_repaid_sensors(self) -> None:
