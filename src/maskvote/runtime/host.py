@@ -13,24 +13,17 @@ from typing import Any, Protocol, TypeVar
 
 from maskvote.errors import StorageError
 from maskvote.protocol.keys import Identity
+from maskvote.runtime.background import BackgroundScheduler
+from maskvote.runtime.clock import Callback as Callback
+from maskvote.runtime.clock import Clock as Clock
+from maskvote.runtime.clock import Timer as Timer
 from maskvote.runtime.row_errors import RowErrors
 from maskvote.runtime.store import Store
 
 ResultT = TypeVar("ResultT")
 SCRUB_INTERVAL_S = 600.0
 
-Callback = Callable[[], object]
 Observer = Callable[[str, dict[str, Any]], None]
-
-
-class Timer(Protocol):
-    def cancel(self) -> None: ...
-
-
-class Clock(Protocol):
-    def get_time_s(self) -> float: ...
-
-    def call_later(self, delay_s: float, callback: Callback) -> Timer: ...
 
 
 class Transport(Protocol):
@@ -110,6 +103,7 @@ class Host:
     `clock` is monotonic and drives network timeouts. `duration_clock` is monotonic too, and measures round
     periods and other durations of the schedule; its readings mean nothing after a restart or on another node.
     `schedule_clock` is Unix time, which can step. The simulator replaces the last two with its logical clock.
+    `background` is `clock` for the work that can wait while a round commits.
     """
 
     def __init__(
@@ -126,6 +120,7 @@ class Host:
         self.store = store
         self.transport = transport
         self.clock = clock
+        self.background = BackgroundScheduler(clock)
         self.schedule_clock = schedule_clock
         self.duration_clock = duration_clock or clock
         self.worker: Worker = worker or InlineWorker(clock)
