@@ -61,6 +61,7 @@ def run_plan_on_cluster(
     is_load_test: bool,
     source: str,
     started_s: float,
+    schedule_count: int,
 ) -> tuple[Path, dict[str, Any]]:
     """Return the output directory and the summary. `get_plan` is called once the fork server exists."""
     sizes, shared_state = scenario.get_district_sizes(), create_shared_state()
@@ -73,7 +74,9 @@ def run_plan_on_cluster(
             display.print_message(note)
         with open_run_directory(output_directory, "load-test" if is_load_test else "simulate") as directory:
             _write_scenario(directory.scenario_file, plan.scenario)
-            session = uvloop.run(_run_cluster(plan, directory, fork_server, shared_state, display))
+            session = uvloop.run(
+                _run_cluster(plan, directory, fork_server, shared_state, display, schedule_count)
+            )
             display.print_message("Checking the recorded history")
             summary = summaries.build_summary(plan, check_history(directory.history), session.measurements)
             summary |= {
@@ -136,6 +139,7 @@ async def _run_cluster(
     fork_server: ForkServer,
     shared_state: SharedState,
     display: ProgressDisplay,
+    schedule_count: int,
 ) -> _Session:
     scenario, attacker_count = plan.scenario, plan.availability.adversary.is_attacker.sum()
     display.print_message(
@@ -164,8 +168,8 @@ async def _run_cluster(
         await cluster.start()
         sensors.start()
         monitor = AccuracyMonitor(plan, cluster, fork_server, directory.logs, display.print_round)
-        with display.show_bar(plan.parameters.settings.round_count):
-            stall_reason = await _run_rounds(cluster, driver, monitor)
+        with display.show_bar(schedule_count * plan.parameters.settings.round_count):
+            stall_reason = await _run_rounds(cluster, driver, monitor, schedule_count)
             monitor.finish()
         if stall_reason is None:
             history.append_record(RunFinished(time.time(), cluster.observed.version.number))
@@ -193,13 +197,20 @@ async def _run_cluster(
         node: node.counters + cluster.ended_counters.get(node.name, Counter()) for node in cluster.nodes
     }
     roles = {"cloud": cluster.clouds, "gateway": cluster.gateways}
-    settings, release, test = plan.parameters.settings, cluster.observed.release, plan.fleet.test
+    settings, test = plan.parameters.settings, plan.fleet.test
     fingerprints = encode_fingerprints(compute_shared_fingerprints(plan.fleet.trusted))
     model = Model(settings, cluster.provisioned.genesis_version.publication, 0, b"", fingerprints)
     if plan.has_test_clips:
         monitor.accuracies[0] = compute_balanced_accuracy(predict_clips(model, test.features)[1], test.labels)
-    if release is not None:
-        model = Model(settings, release.publication, release.number, release.novelty, fingerprints)
+    *earlier_models, model = (
+        Model(settings, release.publication, release.number, release.novelty, fingerprints)
+        if release
+        else model
+        for release in [
+            *(schedule.release for schedule in sensor_driver.schedules[:-1]),
+            cluster.observed.release,
+        ]
+    )
     measurements = summaries.Measurements(
         cluster.observed,
         driver.timings,
@@ -215,19 +226,26 @@ async def _run_cluster(
         model,
         score_test_clips(plan, model),
         suspects,
+        sensor_driver.schedules,
+        [score_test_clips(plan, earlier_model) for earlier_model in earlier_models],
     )
     return _Session(measurements, overview, stall_reason)
 
 
-async def _run_rounds(cluster: LocalCluster, driver: RoundDriver, monitor: AccuracyMonitor) -> str | None:
+async def _run_rounds(
+    cluster: LocalCluster, driver: RoundDriver, monitor: AccuracyMonitor, schedule_count: int
+) -> str | None:
     """Return why the run stalled, or None."""
     try:
         await driver.wait_for_start()
         await driver.import_labels()
-        await driver.run_rounds(monitor.submit_new_versions)
-        await driver.heal_cluster()
-        await driver.wait_for_release()
-        await driver.roll_out_release(can_advance_time=True)
+        for schedule_index in range(schedule_count):
+            if schedule_index:
+                await driver.start_next_schedule()
+            await driver.run_rounds(monitor.submit_new_versions)
+            await driver.heal_cluster()
+            await driver.wait_for_release()
+            await driver.roll_out_release(can_advance_time=True)
     except StalledError as error:
         if not cluster.has_crashed:
             await driver.roll_out_release(can_advance_time=False)

@@ -11,7 +11,7 @@ import numpy as np
 
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.rounds.releaser import APPROVAL_NOTE
-from maskvote.cloud.state.commands import ApproveRelease
+from maskvote.cloud.state.commands import ApproveRelease, Retrain
 from maskvote.errors import StalledError
 from maskvote.simulation.availability import draw_online_sensors
 from maskvote.simulation.cluster.faults import FaultInjector
@@ -19,6 +19,7 @@ from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.messages import NodeStatus, PrepareRound
 from maskvote.simulation.labels import build_label_imports
 from maskvote.simulation.run_plan import RunPlan
+from maskvote.simulation.schedules import ScheduleRun
 from maskvote.simulation.sensor_driver import SensorDriver
 
 POLL_INTERVAL_S = 0.1
@@ -35,6 +36,7 @@ RELEASE_TIMEOUT_S = 300.0  # in addition to the stall timeout
 LABEL_TIMEOUT_PER_REPORT_S = 0.005  # likewise: the cloud dates the reports before it sends their labels
 # Sensors take no wall-clock time to wake, so a gateway that has just come back gets this long to catch up.
 REJOIN_TIMEOUT_S = 1.5
+_IDLE_STREAM = 0x1D1E
 
 
 @dataclass
@@ -106,7 +108,7 @@ class RoundDriver:
         while self._observed.version.is_training:
             await self._run_round()
             on_commit()
-        self.serving_cpu_ms = await self._cluster.measure_cpu_time() - start_cpu_ms
+        self.serving_cpu_ms += await self._cluster.measure_cpu_time() - start_cpu_ms
 
     async def _run_round(self) -> None:
         """Return once the next version is committed and every live gateway holds it."""
@@ -189,6 +191,20 @@ class RoundDriver:
         await cluster.fetch_statuses(cluster.gateways)  # Their events have arrived once they have answered.
         if self._faults.has_quorum(includes_healing=False):
             await self._wait_at_most(lambda: not observed.count_uncommitted_outcomes(), CATCH_UP_TIMEOUT_S)
+
+    async def start_next_schedule(self) -> None:
+        """Let the fleet idle for one to two longest sleeps, and then commit `retrain` as an operator does."""
+        cluster, observed, schedules = self._cluster, self._observed, self._sensors.schedules
+        cluster.advance_time(schedules[-1].end_s)
+        phase = np.random.default_rng([self._plan.scenario.seed, _IDLE_STREAM, len(schedules)]).random()
+        await self._sensors.run_idle_periods((1 + phase) * observed.version.max_sleep_s)
+        client = ApiClient(cluster.provisioned.operator_config_file, cluster.timeouts.stall_timeout_s)
+        await asyncio.to_thread(client.run_command, Retrain())
+        await self._wait_until(
+            lambda: observed.version.is_training and not observed.lagging_gateways,
+            "the live gateways wait for the next schedule",
+        )
+        schedules.append(ScheduleRun(observed.version.number, cluster.time_s))
 
     async def _start_rollout_faults(self) -> None:
         """A rollout takes little wall-clock time, so it waits for the timed faults and for an election."""

@@ -36,11 +36,13 @@ def run_scenario(
     is_load_test: bool = False,
     is_quiet: bool = False,
     started_s: float | None = None,
+    schedule_count: int = 1,
 ) -> RunResult:
     """Run `scenario_file` (None: the built-in scenario). Broken promises are in the summary's `violations`.
 
     `started_s` is the time.monotonic() from which `wall_seconds` counts. Raise InputError for bad input.
     Raise StalledError, after writing the results so far, if progress stops.
+    Each of the `schedule_count` schedules but the first is started by `retrain` on an idle fleet.
     """
     started_s, display = started_s or time.monotonic(), ProgressDisplay(is_quiet)
     scenario, source = read_scenario(scenario_file, seed), str(scenario_file or "built-in scenario")
@@ -72,6 +74,7 @@ def run_scenario(
             is_load_test=is_load_test,
             source=source if scenario_file or manifest is None else manifest,
             started_s=started_s,
+            schedule_count=schedule_count,
         )
     display.print_summary(summary)
     display.print_message(f"{'Results':<18}{directory}")

@@ -26,11 +26,11 @@ from maskvote.simulation.history.files import HistoryWriter
 from maskvote.simulation.history.records import RolloutEnded
 from maskvote.simulation.history.release_checks import MAX_RELEASE_DELAY_S
 from maskvote.simulation.run_plan import RunPlan
+from maskvote.simulation.schedules import ROLLOUT_SHARE, ScheduleRun
 from maskvote.simulation.sensors import messages
 from maskvote.simulation.sensors.pool import SensorPool, Worker
 from maskvote.training.vote import encode_votes
 
-ROLLOUT_SHARE = 0.99
 # The rollout is abandoned once no further sensor has got the release for this long.
 MAX_ROLLOUT_GAP_S, MAX_ROLLOUT_GAP_PERIODS = 3 * MAX_RELEASE_DELAY_S, 3000
 
@@ -51,14 +51,27 @@ class SensorDriver:
         self._observed, self._adversary = cluster.observed, plan.availability.adversary
         self._history = history
         self._forgeries: set[tuple[int, int]] = set()  # (round number, district)
-        self._finish_times_s: list[float] = []
+        self.schedules = [ScheduleRun(0, START_TIME_S)]
         self.periods: list[Period] = []
         self._first_period_index = 0  # of a period with wakes
 
+    @property
+    def _finish_times_s(self) -> list[float]:
+        return self.schedules[-1].finish_times_s
+
     def get_training_duration_s(self) -> float | None:
-        """Return the simulated time until ROLLOUT_SHARE of all sensors had the release, if they got it."""
-        rank = math.ceil(ROLLOUT_SHARE * len(self._plan.sensor_names)) - 1
-        return sorted(self._finish_times_s)[rank] - START_TIME_S if rank < len(self._finish_times_s) else None
+        """Return that of the last schedule."""
+        return self.schedules[-1].get_duration_s(len(self._plan.sensor_names))
+
+    async def run_idle_periods(self, duration_s: float) -> None:
+        """Run the sensors for `duration_s` while no round is open."""
+        cluster, stop_s = self._cluster, self._cluster.time_s + duration_s
+        while cluster.time_s < stop_s:
+            end_s = min(stop_s, cluster.time_s + self._plan.parameters.round_period_s)
+            period_index = self._open_period(self._observed.version.number + 1, end_s)
+            is_polling = draw_polling_sensors(self._plan.availability, period_index)
+            await self._run_until(end_s, is_polling * messages.CAN_WAKE)
+            cluster.advance_time(end_s)
 
     async def send_reports(self) -> int:
         """Run the time before the first wakes, whose airtime counts for round 1. Return the report count."""
@@ -114,7 +127,7 @@ class SensorDriver:
         period_s, release = self._plan.parameters.round_period_s, self._observed.release
         target = messages.RolloutTarget(release.number if release else 0)
         max_gap_s = min(max(MAX_ROLLOUT_GAP_S, 30 * period_s), MAX_ROLLOUT_GAP_PERIODS * period_s)
-        start_s = progress_s = cluster.time_s
+        start_s = progress_s = self.schedules[-1].rollout_start_s = cluster.time_s
         while cluster.time_s < progress_s + max_gap_s:
             is_polling = draw_polling_sensors(
                 self._plan.availability, len(self.periods) - self._first_period_index
@@ -133,6 +146,7 @@ class SensorDriver:
             progress_s = max([progress_s, *self._finish_times_s[-1:]])
             cluster.advance_time(end_s)
         self._history.append_record(RolloutEnded(time.time(), target.release_number, start_s, cluster.time_s))
+        self.schedules[-1].end_s, self.schedules[-1].release = self.periods[-1].end_s, release
 
     def _find_tampered_sensors(self, round_number: int) -> NDArray[np.bool_]:
         """Return bool[N]: the sensors whose vote an attack replaces."""
@@ -167,7 +181,7 @@ class SensorDriver:
 
         steps = await self._sensors.run_steps(build_period)
         results = [result for step in steps for result in step]
-        self._finish_times_s += [time_s for result in results for time_s in result.finish_times_s]
+        self._finish_times_s.extend(time_s for result in results for time_s in result.finish_times_s)
         if is_attacked:
             payloads = self._sensors.split_by_worker(await self._craft_attack(round_number, results))
             steps = await self._sensors.run_steps(

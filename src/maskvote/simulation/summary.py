@@ -33,8 +33,11 @@
   TLS; memory includes shared pages.
 - `attacks`, `faults`, `promises`, `violations`, `stall_reason`, `wall_seconds`: as named.
 - `rounds`: per version: `version`, `mask_sha256`, `reporting_gateways` (`used_gateways` answered first),
-  `votes_counted`, `channel_occupancy`, cumulative `radio_seconds_mean`, and `balanced_accuracy` of its keep
-  probabilities on up to 10,000 test clips.
+  `votes_counted`, `attacker_votes_counted`, `channel_occupancy`, cumulative `radio_seconds_mean`, and
+  `balanced_accuracy` of its keep probabilities on up to 10,000 test clips.
+- `schedules`: one, unless a benchmark has retrained: its `start_version`, `start_s`, `release_number`,
+  `duration_to_release_s`, `duration_to_50_percent_s`, `training_duration_s`, `radio_seconds_mean`,
+  `radio_seconds_mean_at_99_percent` and accuracies.
 """
 
 from collections import Counter, defaultdict
@@ -59,7 +62,8 @@ from maskvote.simulation.history.records import FaultChanged, ReportRequested
 from maskvote.simulation.radio_use import RadioUse, measure_radio_use
 from maskvote.simulation.round_driver import RoundTiming
 from maskvote.simulation.run_plan import RunPlan
-from maskvote.simulation.scoring import ScoredClips, summarize_scores
+from maskvote.simulation.schedules import ScheduleRun, summarize_schedule
+from maskvote.simulation.scoring import ACCURACY_KEYS, ScoredClips, summarize_scores
 from maskvote.simulation.sensor_driver import Period
 
 SUMMARY_FORMAT = 1
@@ -81,6 +85,8 @@ class Measurements:
     model: Model
     scored_clips: ScoredClips | None
     suspects: Suspects | None
+    schedules: Sequence[ScheduleRun]
+    earlier_scored_clips: Sequence[ScoredClips | None]  # of each schedule but the last
 
 
 def _summarize_model(plan: RunPlan, measurements: Measurements) -> dict[str, Any]:
@@ -194,7 +200,7 @@ def _list_rounds(
             districts[index].primary for index in entry.record.reporters | entry.record.empty_reporters
         }
         live = primaries & measurements.observed.commit_gateways.get(entry.version.number, frozenset())
-        version, record = entry.version, entry.record
+        version, record, counted = entry.version, entry.record, decode_bitmap(entry.record.counted)
         latencies = _list_commit_latencies(measurements, version.number)
         row = {
             "version": version.number,
@@ -205,7 +211,10 @@ def _list_rounds(
             "balanced_accuracy": measurements.accuracies.get(version.number),
             "radio_seconds_mean": float(radio.cumulative_s[version.number]),
             "listening_seconds_mean": float(radio.cumulative_listening_s[version.number]),
-            "votes_counted": len(decode_bitmap(record.counted)),
+            "votes_counted": len(counted),
+            "attacker_votes_counted": int(
+                plan.availability.adversary.is_attacker.take(counted, mode="clip").sum()
+            ),
             "channel_occupancy": float(radio.occupancies[version.number]),
             "is_delayed": record.was_delayed or measurements.timings[version.number].is_delayed,
             "is_released": version.number in released,
@@ -214,6 +223,18 @@ def _list_rounds(
         if plan.is_load_test:
             del row["balanced_accuracy"]
         rows.append(row)
+    return rows
+
+
+def _list_schedules(plan: RunPlan, verdict: Verdict, measurements: Measurements) -> list[dict[str, Any]]:
+    rows, schedules = [], measurements.schedules
+    all_scored = [*measurements.earlier_scored_clips, measurements.scored_clips]
+    for schedule, scored in zip(schedules, all_scored, strict=True):
+        row, scores = (
+            summarize_schedule(plan, verdict, schedule, schedule is schedules[-1]),
+            summarize_scores(plan, scored),
+        )
+        rows.append(row if plan.is_load_test else row | {key: scores[key] for key in ACCURACY_KEYS})
     return rows
 
 
@@ -317,6 +338,7 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
             for name, statement in PROMISES.items()
         ],
         "violations": [str(violation) for violation in verdict.violations],
+        "schedules": _list_schedules(plan, verdict, measurements),
         "rounds": rounds,
     }
 

@@ -7,7 +7,7 @@ import numpy as np
 from maskvote.protocol.releases import compute_release_hash
 from maskvote.protocol.review_messages import compute_teacher_hash
 from maskvote.simulation.history import records
-from maskvote.simulation.history.loading import History, Violation
+from maskvote.simulation.history.loading import History, Rows, Violation
 from maskvote.simulation.history.log_checks import check_accepted_models, find_commit_times
 
 MAX_RELEASE_DELAY_S = 12 * 3600.0
@@ -30,8 +30,11 @@ def check_releases(history: History, clock_skew_s: float, round_period_s: float)
             yield Violation("P2", f"{source.name} had a release {held.release_number} that was not committed")
     yield from check_accepted_models(history.tables["releases"], hashes, "release")
     yield from _check_teachers(history)
-    for _, rollout in history.iterate_records(records.RolloutEnded):
-        yield from _check_rollout(history, rollout, round_period_s)
+    rollouts = [rollout for _, rollout in history.iterate_records(records.RolloutEnded)]
+    wakes = history.tables["rollout_wakes"]
+    rollout_indexes = np.searchsorted([rollout.start_s for rollout in rollouts[1:]], wakes["time_s"], "right")
+    for index, rollout in enumerate(rollouts):
+        yield from _check_rollout(history, rollout, wakes[rollout_indexes == index], round_period_s)
 
 
 def _check_teachers(history: History) -> Iterator[Violation]:
@@ -42,7 +45,7 @@ def _check_teachers(history: History) -> Iterator[Violation]:
 
 
 def _check_rollout(
-    history: History, rollout: records.RolloutEnded, round_period_s: float
+    history: History, rollout: records.RolloutEnded, wakes: Rows, round_period_s: float
 ) -> Iterator[Violation]:
     """A sensor's wait does not include the time from a wake at which it was unreachable to its next one.
 
@@ -51,7 +54,7 @@ def _check_rollout(
     """
     if not rollout.release_number:
         return
-    wakes, hours = history.tables["rollout_wakes"], f"{MAX_RELEASE_DELAY_S / 3600:g} h"
+    hours = f"{MAX_RELEASE_DELAY_S / 3600:g} h"
     wakes = wakes[np.argsort(wakes["sensor"], kind="stable")]
     sensors, rows = np.unique(wakes["sensor"], return_inverse=True)
     next_times_s = np.where(np.diff(rows, append=-1) == 0, np.roll(wakes["time_s"], -1), rollout.end_s)
