@@ -49,6 +49,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Bytes per round on the sensor link](radio-overhead.md)
 - [Radio baselines, byte ranges and pacing](radio-baselines.md)
 - [Fitting the job to the channels](radio-plan.md)
+- [The shortest useful round period](round-period.md)
 - [Invitations follow rounds, and bound a sensor's votes](cohorts.md)
 - [A shared channel in front of real gateways](shared-channel.md)
 - [The gateways' duty cycle](duty-cycle.md)

@@ -18,7 +18,7 @@ SESSION_BYTES, POLL_BYTES, VOTE_OVERHEAD_BYTES, CERTIFICATE_BYTES, BLOCK_OVERHEA
 CHALLENGE_BYTES, POLL_REPLY_BYTES, VOTE_REPLY_BYTES, ANNOUNCEMENT_BYTES = 64, 72, 65, 17
 FRAGMENT_CHECK_BYTES = 2
 # Generous sizes of the deltas from version 0, per voted weight and per mask bit (journal/radio-plan.md).
-VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.2, 0.8
+VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.75, 0.8
 
 # Shares of a channel's time. Votes arrive in random numbers and releases in even slots, hence the different
 # margins to the maximum.

@@ -1,0 +1,108 @@
+"""The default period is the shortest that keeps the effective votes (journal/round-period.md)."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from maskvote.simulation.scenario import draw_district_sizes
+from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT
+from maskvote.training.cohort_allocation import count_effective_votes, sum_channel_loads
+from maskvote.training.plan import MAX_DEFAULT_PERIOD_S, PERIOD_STEP_S, USED_VOTE_SHARE, Schedule
+from maskvote.training.plan_radio import VOTE_OCCUPANCY, estimate_downlink_airtimes
+from maskvote.training.round_counts import choose_round_counts
+from tests.training.test_plan import FULL_SIZE, UNLICENSED, create_planner
+
+METRO = draw_district_sizes(1, 10**6, 200, 1.0, 25_000)
+FEW_LABELS, ALL_LABELLED = (0.98, 0.017, 0.003), (0, 0.3, 0.7)
+
+
+def create_labelled_planner(sizes, stratum_shares, **radio_fields):
+    planner = create_planner(sizes, **UNLICENSED | radio_fields)
+    return replace(planner, cell_sizes=np.random.default_rng(0).multinomial(sizes, stratum_shares))
+
+
+def create_random_planner(seed):
+    rng = np.random.default_rng(seed)
+    sizes = np.ceil(10 ** rng.uniform(0, rng.uniform(2, 4.3), rng.choice([1, 3, 20, 200]))).astype(int)
+    stratum_shares = [FEW_LABELS, ALL_LABELLED, (1, 0, 0), rng.dirichlet([1, 1, 1])][seed % 4]
+    return create_labelled_planner(sizes, stratum_shares, max_datagram_bytes=int(rng.choice([255, 1024])))
+
+
+def choose_default_schedule(planner, round_count=None):
+    counts = choose_round_counts(planner.cell_sizes.sum(0), round_count)
+    return planner.choose_valid_schedule(counts.total, None, None, counts.review)
+
+
+def get_invitations(planner, schedule, is_review):
+    """Return float[2, D, STRATUM_COUNT]: each cell's invited votes per round, and the weight of one."""
+    cells = planner.build_cohort(schedule, 1, is_review).plan.get_cells().reshape(-1, STRATUM_COUNT)
+    return np.array([planner.cell_sizes * (cells["rate"] / RING_SIZE) * cells["vote_limit"], cells["weight"]])
+
+
+def measure_effective_count(planner, schedule, is_review):
+    counts, weights = get_invitations(planner, schedule, is_review)
+    return (counts * weights).sum() ** 2 / (counts * weights**2).sum()
+
+
+def test_effective_votes_match_a_hand_calculation():
+    cell_sizes = np.array([[300, 0, 0], [100, 0, 0]])
+    assert count_effective_votes(np.full((2, 3), 0.1), cell_sizes) == pytest.approx(40)
+    # Ten votes that each represent 30 sensors, and ten that each represent 10.
+    shares = np.array([[1 / 30] * 3, [1 / 10] * 3])
+    assert count_effective_votes(shares, cell_sizes) == pytest.approx(400**2 / (10 * 30**2 + 10 * 10**2))
+
+
+def test_a_short_review_in_a_fleet_with_one_large_district_is_not_refused():
+    planner = create_labelled_planner([3600, 300, 200], FEW_LABELS, max_datagram_bytes=255)
+    assert choose_default_schedule(planner, 5).review_round_count == 2
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_the_default_period_is_valid_and_fits_every_gateway_after_a_failover(seed):
+    planner = create_random_planner(seed)
+    schedule = choose_default_schedule(planner, [None, None, 5][seed % 3])
+    downlink_s = estimate_downlink_airtimes(planner.radio, planner.airtimes).vote_s
+    for is_review in schedule.list_kinds():
+        counts = USED_VOTE_SHARE * get_invitations(planner, schedule, is_review)[0].sum(1)
+        rate = sum_channel_loads(counts, planner.district_gateways)[1].max() / schedule.round_period_s
+        assert rate * planner.airtimes.vote_s <= VOTE_OCCUPANCY * 1.001
+        assert rate * downlink_s <= planner.rollout.spare_duty_cycle
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_the_default_period_keeps_the_effective_votes_and_every_sensors_weight(seed):
+    planner = create_random_planner(seed)
+    schedule = choose_default_schedule(planner)
+    for is_review in schedule.list_kinds():
+        if schedule.round_period_s < MAX_DEFAULT_PERIOD_S:
+            unlimited = measure_effective_count(planner, replace(schedule, round_period_s=1e9), is_review)
+            assert measure_effective_count(planner, schedule, is_review) >= 0.799 * unlimited
+        counts, weights = get_invitations(planner, schedule, is_review)
+        for masses, sizes in zip((counts * weights).T, planner.cell_sizes.T, strict=True):
+            sensor_weights = masses[sizes > 0] / sizes[sizes > 0]
+            assert sensor_weights == pytest.approx(np.full_like(sensor_weights, sensor_weights[:1]), rel=1e-3)
+
+
+@pytest.mark.parametrize(("sizes", "stratum_shares"), [(METRO, FEW_LABELS), (FULL_SIZE, ALL_LABELLED)])
+def test_one_step_below_the_default_period_loses_votes(sizes, stratum_shares):
+    planner = create_labelled_planner(sizes, stratum_shares, max_datagram_bytes=255)
+    schedule = choose_default_schedule(planner)
+    shorter = replace(schedule, round_period_s=schedule.round_period_s - PERIOD_STEP_S)
+    assert any(
+        get_invitations(planner, shorter, is_review)[0].sum() < schedule.cohort_size - 0.5
+        or measure_effective_count(planner, shorter, is_review)
+        < 0.8 * measure_effective_count(planner, replace(schedule, round_period_s=1e9), is_review)
+        for is_review in schedule.list_kinds()
+    )
+
+
+def test_a_cohort_of_the_whole_fleet_gets_the_period_that_its_busiest_channel_needs():
+    planner = create_planner([900, 50, 50])
+    period_s = planner.choose_valid_schedule(30, None, 1000).round_period_s
+    needed_s = USED_VOTE_SHARE * 950 * planner.airtimes.vote_s / VOTE_OCCUPANCY
+    assert needed_s <= period_s < needed_s + PERIOD_STEP_S
+
+
+def test_a_fleet_without_active_sensors_gets_the_shortest_period():
+    assert create_planner([0, 0]).choose_schedule(30, None, 10) == Schedule(30, 600, 10)
