@@ -8,12 +8,14 @@ import pytest
 
 from maskvote.cloud.api import preparation
 from maskvote.cloud.commands import open_labels
+from maskvote.cloud.field.batch_labels import resolve_sensor_labels
 from maskvote.cloud.field.queries import evaluate_release
 from maskvote.cloud.reports import records
 from maskvote.cloud.state.commands import ImportLabels, LabelRanges
 from maskvote.errors import InputError
+from maskvote.field.labels import resolve_labels
 from maskvote.field.night_calendar import DAY_S, HOUR_S
-from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.field_messages import LABEL_ROW, LabelValue
 from tests.field.alarm_harness import AlarmCluster
 from tests.field.recording_sensor import RecordingSensor
 from tests.provisioning.running_cluster import RunningCluster
@@ -127,3 +129,14 @@ def test_the_evaluation_follows_the_labels_within_a_batch_and_omits_voted_clips(
     sensor.power_off()
     (sensor.directory / "labels.csv").unlink()
     assert count_clips(40) == 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_one_sensors_labels_resolve_like_those_of_a_table(seed):
+    rng = np.random.default_rng(seed)
+    for row_count in rng.integers(5, size=200):
+        rows = np.zeros(row_count, LABEL_ROW)
+        rows["start_s"], rows["value"] = rng.integers(8, size=row_count), rng.integers(3, size=row_count)
+        rows["end_s"] = rows["start_s"] + rng.integers(1, 3, size=row_count)
+        expected = resolve_labels(rows)
+        assert resolve_sensor_labels(rows) == tuple(expected[name].tolist() for name in LABEL_ROW.names[2:])

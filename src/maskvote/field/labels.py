@@ -100,7 +100,9 @@ def _build_rows(starts: Positions, ends: Positions, values: NDArray[np.integer])
 
 
 def _get_positions(sensors: NDArray[np.integer], times_s: NDArray[np.integer]) -> Positions:
-    return np.asarray(sensors.astype(np.int64) << 32 | np.clip(times_s.astype(np.int64), 0, 0xFFFFFFFF))
+    if times_s.dtype != np.uint32:
+        times_s = np.clip(times_s.astype(np.int64), 0, 0xFFFFFFFF)
+    return np.asarray(sensors.astype(np.int64) << 32 | times_s)
 
 
 def _list_bounds(rows: Rows) -> Positions:

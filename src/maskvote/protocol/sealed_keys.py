@@ -106,6 +106,21 @@ def apply_key_stream(wrapping_key: bytes, key_ids: KeyIds, keys: bytes) -> bytes
     return (np.frombuffer(keys, np.uint8) ^ np.frombuffer(stream, np.uint8)).tobytes()
 
 
+class KeyDecryptor:
+    """`apply_key_stream` for single keys, at a tenth of its cost."""
+
+    def __init__(self, wrapping_key: bytes) -> None:
+        self._encryptor = Cipher(algorithms.AES(wrapping_key), modes.ECB()).encryptor()
+
+    def find_key(self, keys: SealedKeys, sensor_index: int, key_generation: int) -> bytes | None:
+        key_ids, key_id = keys.get_key_ids(), sensor_index * KEY_GENERATION_COUNT + key_generation
+        if (row := int(key_ids.searchsorted(key_id))) == len(key_ids) or key_ids[row] != key_id:
+            return None
+        encrypted = keys.encrypted_keys[row * PAIR_KEY_SIZE_BYTES : (row + 1) * PAIR_KEY_SIZE_BYTES]
+        stream = self._encryptor.update(key_id.to_bytes(PAIR_KEY_SIZE_BYTES, "little"))
+        return (int.from_bytes(encrypted) ^ int.from_bytes(stream)).to_bytes(PAIR_KEY_SIZE_BYTES)
+
+
 def unseal_secret(sealed_secret: bytes, node_key: Ed25519PrivateKey) -> bytes | None:
     """Return the wrapping key, or None unless it was sealed to `node_key`."""
     # The first half of this hash is the Ed25519 key's secret scalar (RFC 8032, section 5.1.5).

@@ -50,11 +50,13 @@ class AlarmCheckpoints:
 
     def add_checkpoint(self, sensor: int, night: int, latest_event: AlarmEvent) -> None:
         """An unconfirmed clock may have dated `night`, so that adds none."""
+        if not night:
+            return
         key, offset = divmod(sensor, SENSORS_PER_KEY)
         added = night, min(latest_event.number, MAX_FIELD_VALUE), min(latest_event.step, MAX_FIELD_VALUE)
         chunk = self._read_chunk(key)
         held = Checkpoint(*chunk[offset].item())
-        if night and (added > held or held.night > self._get_max_night()) and self._clock.is_confirmed:
+        if (added > held or held.night > self._get_max_night()) and self._clock.is_confirmed:
             changed = chunk.copy()
             changed[offset] = added
             self._table.replace_row(key, chunk.tobytes(), changed.tobytes())

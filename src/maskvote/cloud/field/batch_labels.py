@@ -3,9 +3,8 @@
 import hashlib
 from bisect import bisect_right
 from collections.abc import Sequence
-from itertools import groupby
-
-import numpy as np
+from itertools import groupby, pairwise
+from typing import NamedTuple
 
 from maskvote.cloud.field.sensor_nights import DatedBatch, DatedJournal
 from maskvote.cloud.reports.records import MAX_ARCHIVED_COUNT
@@ -18,16 +17,40 @@ from maskvote.protocol.varints import encode_varints
 MAX_BOUNDARY_COUNT = 2**16  # Only a tampered sensor, whose batches all overlap, reaches this.
 
 
+class ResolvedLabels(NamedTuple):
+    """The disjoint, ascending ranges that have a label."""
+
+    starts_s: list[int]
+    ends_s: list[int]
+    values: list[int]
+
+
+def resolve_sensor_labels(rows: Rows) -> ResolvedLabels:
+    """Return `resolve_labels` of one sensor's `rows`. That takes 0.2 ms, and only an overlap needs it."""
+    ranges = ResolvedLabels([], [], [])
+    items = sorted(row[2:] for row in rows.tolist())
+    if any(first[1] > second[0] for first, second in pairwise(items)):
+        items = [row[2:] for row in resolve_labels(rows).tolist()]
+    for start_s, end_s, value in items:
+        if ranges.values and (ranges.ends_s[-1], ranges.values[-1]) == (start_s, value):
+            ranges.ends_s[-1] = end_s
+        elif value and start_s < end_s:
+            ranges.starts_s.append(start_s)
+            ranges.ends_s.append(end_s)
+            ranges.values.append(value)
+    return ranges
+
+
 def find_batch_labels(rows: Rows, batches: Sequence[DatedBatch]) -> list[int]:
     """Return the LabelValue that covers each batch's whole range. `rows` are those of its sensor."""
-    ranges = resolve_labels(rows) if len(rows) > 1 else rows
-    if not len(ranges) or not batches:
-        return [LabelValue.UNKNOWN] * len(batches)
-    earliest_s, latest_s = np.array([date.clip_times[:2] for _, date in batches]).T
-    indexes = ranges["start_s"].searchsorted(earliest_s, "right") - 1
-    return list(
-        (ranges["value"][indexes] * ((indexes >= 0) & (latest_s < ranges["end_s"][indexes]))).tolist()
-    )
+    starts_s, ends_s, values = resolve_sensor_labels(rows)
+    return [
+        values[index]
+        if (index := bisect_right(starts_s, date.clip_times.earliest_s) - 1) >= 0
+        and date.clip_times.latest_s < ends_s[index]
+        else 0
+        for _, date in batches
+    ]
 
 
 def list_boundaries(rows: Rows, clip_times: dict[int, ClipTimes]) -> list[Boundary]:
@@ -35,8 +58,7 @@ def list_boundaries(rows: Rows, clip_times: dict[int, ClipTimes]) -> list[Bounda
 
     A clip has a label if one range covers all of its possible times. `clip_times` is by batch number.
     """
-    ranges = resolve_labels(rows)
-    starts_s, ends_s, values = (ranges[name].tolist() for name in ("start_s", "end_s", "value"))
+    starts_s, ends_s, values = resolve_sensor_labels(rows)
     changes = {(min(clip_times), 0): 0}
     for number, (earliest_s, latest_s, span_s) in sorted(clip_times.items()):
         for index in range(bisect_right(ends_s, earliest_s), bisect_right(starts_s, earliest_s + span_s)):
@@ -83,6 +105,8 @@ def select_evaluated_batches(
     Those had a label before the log's entry `release_entry`, which was committed at `release_s`.
     A batch that no label covers has the value 0, and is returned if the sensor has counted its outcomes.
     """
+    if not batches:
+        return []
     # A compaction has given earlier rows a later entry.
     is_compaction = (rows["start_s"] == 0) & (rows["end_s"] == MAX_TIME_S) & (rows["value"] == 0)
     last_entry = release_entry and rows["entry"][is_compaction].max(initial=release_entry)

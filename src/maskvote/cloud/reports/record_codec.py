@@ -39,24 +39,34 @@ MAX_DECOMPRESSED_SIZE_BYTES = 2**21  # twice that of a record at all of its limi
 _HEADER = struct.Struct("<BHHHH")  # the numbers of origins, batches, archived batches, arrivals and tokens
 _COUNT = struct.Struct("<H")  # of the previous scores
 _ORIGIN = struct.Struct(f"<{JOURNAL_ID_SIZE_BYTES}sH?I")  # an Origin and its rank
-_VALUE_TYPE = np.dtype("<i4")  # Arithmetic on it wraps.
+_VALUE_TYPE = np.dtype("<u4")  # Arithmetic on it wraps.
 _BIT_VALUES = np.array([1 << bit for bit in range(8)], np.uint8)
 
-# By column count. IS_UNCONFIRMED and DELAY are in the extension.
-_STORED_COLUMNS = {
-    ANCHOR_COLUMN_COUNT: np.array([*range(ANCHOR_KEY_LENGTH), TIME]),
-    BATCH_COLUMN_COUNT: np.array([*range(BATCH_COLUMN_COUNT + IS_UNCONFIRMED), TIME]),
-}
-# (column, base column): a column is stored less one that predicts it.
-_Predictors = Sequence[tuple[int, int]]
-_PREVIOUS_PREDICTORS = (
-    (START_BOOT, END_BOOT),
-    (START_MINUTES, END_MINUTES),
-    (DECLARED_END_S, DECLARED_START_S),
-)
-_BATCH_PREDICTORS = (*_PREVIOUS_PREDICTORS, (TIME, END_MINUTES))
-_ANCHOR_PREDICTORS = ((TIME, MINUTES),)
-_ARCHIVE_PREDICTORS = ((LATEST_S, EARLIEST_S), (LATEST_S, SPAN_S))
+
+class _Layout(NamedTuple):
+    """A table's stored columns are `table @ encoder`, and `decoder` reverses that. Both wrap around."""
+
+    encoder: Table
+    decoder: Table
+
+
+def _build_layout(
+    column_count: int, omitted: Sequence[int], predictors: Sequence[tuple[int, int]]
+) -> _Layout:
+    """For each (column, base) of `predictors`, the column is stored less the base, which predicts it."""
+    identity, bases = np.eye(column_count, dtype=np.uint32), np.zeros((column_count,) * 2, np.uint32)
+    for column, base in predictors:
+        bases[base, column] = 1
+    return _Layout(np.delete(identity - bases, omitted, axis=1), np.delete(identity + bases, omitted, axis=0))
+
+
+# IS_UNCONFIRMED and DELAY are in the extension.
+_PREDICTORS = (START_BOOT, END_BOOT), (START_MINUTES, END_MINUTES), (DECLARED_END_S, DECLARED_START_S)
+_PREVIOUS_LAYOUT = _build_layout(BATCH_COLUMN_COUNT, [IS_UNCONFIRMED], _PREDICTORS)
+_BATCH_LAYOUT = _build_layout(BATCH_COLUMN_COUNT, [IS_UNCONFIRMED], [*_PREDICTORS, (TIME, END_MINUTES)])
+_ANCHOR_LAYOUT = _build_layout(ANCHOR_COLUMN_COUNT, [DELAY, IS_UNCONFIRMED], [(TIME, MINUTES)])
+_ARCHIVE_LAYOUT = _build_layout(ARCHIVE_COLUMN_COUNT, [], [(LATEST_S, EARLIEST_S), (LATEST_S, SPAN_S)])
+_DELAY_LAYOUT = _build_layout(1, [], [])
 
 
 class BatchFlag(IntEnum):
@@ -98,6 +108,10 @@ class RecordTables:
     def list_tables(self) -> list[Table]:
         return [self.batches, self.previous, self.arrivals, self.tokens, self.archive]
 
+    def copy(self) -> "RecordTables":
+        """The arrays are shared, since no operation changes one."""
+        return RecordTables(dict(self.origins), *self.list_tables())
+
     def is_equal(self, other: "RecordTables") -> bool:
         return list(self.origins.items()) == list(other.origins.items()) and all(
             own is theirs or own.tobytes() == theirs.tobytes()
@@ -106,8 +120,8 @@ class RecordTables:
 
 
 def create_empty_tables() -> RecordTables:
-    counts = [BATCH_COLUMN_COUNT] * 2 + [ANCHOR_COLUMN_COUNT] * 2 + [ARCHIVE_COLUMN_COUNT]
-    return RecordTables({}, *(np.zeros((0, count), np.uint32) for count in counts))
+    batches, anchors = _BATCH_LAYOUT.decoder[:0], _ANCHOR_LAYOUT.decoder[:0]
+    return RecordTables({}, batches, batches, anchors, anchors, _ARCHIVE_LAYOUT.decoder[:0])
 
 
 def count_facts(data: bytes) -> int:
@@ -128,19 +142,19 @@ def encode_tables(tables: RecordTables) -> bytes:
     parts = [
         _HEADER.pack(len(tables.origins), *counts),
         *(_ORIGIN.pack(*origin, activity.rank) for origin, activity in tables.origins.items()),
-        _pack_facts(tables.batches, _BATCH_PREDICTORS),
-        _pack_facts(tables.arrivals, _ANCHOR_PREDICTORS),
-        _pack_facts(tables.tokens, _ANCHOR_PREDICTORS),
-        _pack_table(tables.archive.astype(_VALUE_TYPE), _ARCHIVE_PREDICTORS),
+        _pack_table(tables.batches, _BATCH_LAYOUT),
+        _pack_table(tables.arrivals, _ANCHOR_LAYOUT),
+        _pack_table(tables.tokens, _ANCHOR_LAYOUT),
+        _pack_table(tables.archive, _ARCHIVE_LAYOUT),
     ]
     flags = np.concatenate([tables.batches[:, IS_UNCONFIRMED], tables.arrivals[:, IS_UNCONFIRMED]])
     extension = b"".join(activity.received_s.to_bytes(4, "little") for activity in tables.origins.values())
     extension += np.packbits(flags).tobytes()
-    if (delays := tables.arrivals[:, DELAY, None]).any():
-        extension += _pack_table(delays.astype(_VALUE_TYPE), ())
+    if np.count_nonzero(delays := tables.arrivals[:, DELAY, None]):
+        extension += _pack_table(delays, _DELAY_LAYOUT)
     has_extension = any(extension)
     if len(tables.previous) or has_extension:
-        parts += [_COUNT.pack(len(tables.previous)), _pack_facts(tables.previous, _PREVIOUS_PREDICTORS)]
+        parts += [_COUNT.pack(len(tables.previous)), _pack_table(tables.previous, _PREVIOUS_LAYOUT)]
     return zlib.compress(b"".join(parts) + extension * has_extension, wbits=-zlib.MAX_WBITS)
 
 
@@ -169,14 +183,14 @@ def _decode_content(data: bytes) -> RecordTables:
     origin_count, batch_count, archived_count, arrival_count, token_count = _HEADER.unpack_from(data)
     offset = _HEADER.size + origin_count * _ORIGIN.size
     origin_rows = list(_ORIGIN.iter_unpack(data[_HEADER.size : offset]))
-    batches, offset = _unpack_facts(data, offset, batch_count, BATCH_COLUMN_COUNT, _BATCH_PREDICTORS)
-    arrivals, offset = _unpack_facts(data, offset, arrival_count, ANCHOR_COLUMN_COUNT, _ANCHOR_PREDICTORS)
-    tokens, offset = _unpack_facts(data, offset, token_count, ANCHOR_COLUMN_COUNT, _ANCHOR_PREDICTORS)
-    archive, offset = _unpack_table(data, offset, archived_count, ARCHIVE_COLUMN_COUNT, _ARCHIVE_PREDICTORS)
+    batches, offset = _unpack_table(data, offset, batch_count, _BATCH_LAYOUT)
+    arrivals, offset = _unpack_table(data, offset, arrival_count, _ANCHOR_LAYOUT)
+    tokens, offset = _unpack_table(data, offset, token_count, _ANCHOR_LAYOUT)
+    archive, offset = _unpack_table(data, offset, archived_count, _ARCHIVE_LAYOUT)
     previous, times_s = batches[:0], (0,) * origin_count
     if offset < len(data):
         (count,), offset = _COUNT.unpack_from(data, offset), offset + _COUNT.size
-        previous, offset = _unpack_facts(data, offset, count, BATCH_COLUMN_COUNT, _PREVIOUS_PREDICTORS)
+        previous, offset = _unpack_table(data, offset, count, _PREVIOUS_LAYOUT)
     if offset < len(data):
         times_s = struct.unpack_from(f"<{origin_count}I", data, offset)
         offset, flag_count = offset + 4 * origin_count, batch_count + arrival_count
@@ -184,72 +198,65 @@ def _decode_content(data: bytes) -> RecordTables:
             flags = np.unpackbits(np.frombuffer(packed, np.uint8), count=flag_count)
             batches[:, IS_UNCONFIRMED], arrivals[:, IS_UNCONFIRMED] = np.split(flags, [batch_count])
     if offset < len(data):
-        delays = _unpack_table(data, offset, arrival_count, 1, ())[0][:, 0]
+        delays = _unpack_table(data, offset, arrival_count, _DELAY_LAYOUT)[0][:, 0]
         arrivals[:, DELAY] = np.minimum(delays, arrivals[:, TIME])
     origins = {
         Origin(*fields): Activity(time_s, rank)
         for (*fields, rank), time_s in zip(origin_rows, times_s, strict=True)
     }
-    if any(
-        len(table) and table[:, ORIGIN].max() >= len(origins)
-        for table in (batches, previous, arrivals, tokens)
-    ):
-        raise ValueError(f"a row's origin index exceeds origin_count={len(origins)}")
-    if batch_count and batches[:, SOURCE].max() >= len(BatchSource):
-        raise ValueError(f"a batch has the unknown source {batches[:, SOURCE].max()}")
+    for table in (batches, previous, arrivals, tokens):
+        if len(table) and max(table[:, ORIGIN].tolist()) >= len(origins):
+            raise ValueError(f"a row's origin index exceeds origin_count={len(origins)}")
+    if (source := max(batches[:, SOURCE].tolist(), default=0)) > BatchSource.IMPORT_WITH_ALARMS:
+        raise ValueError(f"a batch has the unknown source {source}")
     return RecordTables(origins, batches, previous, arrivals, tokens, archive)
 
 
-def _pack_facts(rows: Table, predictors: _Predictors) -> bytes:
-    return _pack_table(rows.take(_STORED_COLUMNS[rows.shape[1]], axis=1).astype(_VALUE_TYPE), predictors)
-
-
-def _unpack_facts(
-    data: bytes, offset: int, row_count: int, column_count: int, predictors: _Predictors
-) -> tuple[Table, int]:
-    stored, offset = _unpack_table(data, offset, row_count, len(_STORED_COLUMNS[column_count]), predictors)
-    rows = np.zeros((row_count, column_count), np.uint32)
-    rows[:, : stored.shape[1] - 1], rows[:, TIME] = stored[:, :TIME], stored[:, TIME]
-    return rows, offset
-
-
-def _pack_table(table: NDArray[np.int32], predictors: _Predictors) -> bytes:
-    """Return the first row, the median difference of two rows, and each deviation from that. Changes `table`.
+def _pack_table(rows: Table, layout: _Layout) -> bytes:
+    """Return the first row, the median difference of two rows, and each deviation from that.
 
     The deviations are zigzag-coded, and ordered by column and bit, so that their unused bits are zero bytes.
     """
-    if not len(table):
+    if not len(rows):
         return b""
-    for column, base in predictors:
-        table[:, column] -= table[:, base]
+    table: Table = rows.dot(layout.encoder).astype(_VALUE_TYPE, copy=False)
     if len(table) == 1:
         return table.tobytes()
-    differences = np.ascontiguousarray((table[1:] - table[:-1]).T)  # by column
-    median = np.sort(differences)[:, differences.shape[1] // 2]
-    deviations = differences - median[:, None]
+    first_row, differences = table[:1].tobytes(), table[1:] - table[:-1]
+    if len(table) == 2:  # The only difference is the median.
+        return first_row + differences.astype(_VALUE_TYPE, copy=False).tobytes() + bytes(len(first_row))
+    by_column = np.ascontiguousarray(differences.T).view(np.int32)
+    median = np.sort(by_column)[:, by_column.shape[1] // 2]
+    deviations = by_column - median[:, None]
     coded = (deviations << 1) ^ (deviations >> 31)
     used_bits = np.bitwise_or.reduce(coded, axis=1).astype(_VALUE_TYPE).view(np.uint8)
     planes = np.unpackbits(used_bits, bitorder="little").nonzero()[0]
     bits = np.zeros((32 * len(coded), coded.shape[1]), np.uint8)
     bits[planes] = (coded[planes >> 5] >> (planes & 31).astype(np.int32)[:, None]) & 1
-    return table[:1].tobytes() + median.astype(_VALUE_TYPE).tobytes() + np.packbits(bits).tobytes()
+    return first_row + median.astype(_VALUE_TYPE).tobytes() + np.packbits(bits).tobytes()
 
 
-def _unpack_table(
-    data: bytes, offset: int, row_count: int, column_count: int, predictors: _Predictors
-) -> tuple[Table, int]:
+def _unpack_table(data: bytes, offset: int, row_count: int, layout: _Layout) -> tuple[Table, int]:
     """Return the rows, and the offset after them."""
     if not row_count:
-        return np.zeros((0, column_count), np.uint32), offset
+        return layout.decoder[:0], offset
+    column_count = len(layout.decoder)
     values = np.frombuffer(data, _VALUE_TYPE, column_count * (row_count + (row_count > 1)), offset)
-    table = np.empty((row_count, column_count), np.int32)
-    table[0] = values[:column_count]
+    values = values.reshape(-1, column_count)
+    table = values[:2].repeat((1, row_count - 1), axis=0) if row_count > 1 else values
     if row_count > 1:
-        bits = np.unpackbits(values[2 * column_count :].view(np.uint8)).reshape(4 * column_count, 8, -1)
-        coded_bytes = np.einsum("ijk,j->ik", bits, _BIT_VALUES)
-        coded = np.ascontiguousarray(coded_bytes.T).view("<u4")
-        table[1:] = ((coded >> 1) ^ -(coded & 1)).view(np.int32) + values[column_count : 2 * column_count]
-        table = table.cumsum(axis=0, dtype=np.int32)
-    for column, base in predictors:
-        table[:, column] += table[:, base]
-    return table.view(np.uint32), offset + values.nbytes
+        if np.count_nonzero(values[2:]):
+            table[1:] += _unpack_deviations(values[2:])
+        np.add.accumulate(table, out=table)
+    return table.dot(layout.decoder), offset + values.nbytes
+
+
+def _unpack_deviations(planes: Table) -> Table:
+    """`planes` has the shape of the result, and the bit planes' bytes. Most groups of 8 planes are zero."""
+    groups = planes.view(np.uint8).reshape(-1, len(planes))
+    used = np.flatnonzero(groups.any(axis=1))
+    bits = np.unpackbits(groups.take(used, axis=0)).reshape(len(used), 8, -1)
+    coded_bytes = np.zeros(groups.shape[::-1], np.uint8)
+    coded_bytes[:, used] = np.einsum("ijk,j->ki", bits, _BIT_VALUES)
+    coded: Table = coded_bytes.view(_VALUE_TYPE)
+    return np.asarray((coded >> 1) ^ -(coded & 1), np.uint32)

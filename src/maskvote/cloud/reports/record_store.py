@@ -242,7 +242,7 @@ class RecordTable(ReplicatedTable):
         times_s = [time_s for time_s, _ in self._due_times[:1]]
         times_s += [queue.next_merge_s for queue in (self._suspect_queue, self._quiet_queue) if queue.sensors]
         delay_s = max(0.0, min(times_s, default=0.0) - self._host.clock.get_time_s())
-        self._timer = self._host.clock.call_later(delay_s, self._run_step) if times_s else None
+        self._timer = self._host.background.call_later(delay_s, self._run_step) if times_s else None
 
     def _run_step(self) -> None:
         """Merge at most one backlog."""

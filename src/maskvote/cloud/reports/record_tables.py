@@ -1,5 +1,7 @@
 """Set operations on the tables of a record. None of them changes its arguments."""
 
+import operator
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -18,6 +20,7 @@ from maskvote.cloud.reports.record_codec import (
     TIME,
     Table,
 )
+from maskvote.protocol.reports import MAX_REPORT_BATCH_COUNT
 
 Mask = NDArray[np.bool_]
 
@@ -46,6 +49,8 @@ def merge_arrivals(held: Table, added: Table) -> Table:
 
     Of those arrivals it keeps the latest receipt, so that a lying gateway cannot backdate an honest one's.
     """
+    if _is_appended(held, added, ANCHOR_KEY_LENGTH):
+        return np.concatenate([held, added])
     table = sort_rows(np.concatenate([held, added]))
     if (is_first := _mark_key_changes(table, ANCHOR_KEY_LENGTH)[:-1]).all():
         return table
@@ -60,6 +65,8 @@ def merge_arrivals(held: Table, added: Table) -> Table:
 
 def merge_tokens(held: Table, added: Table) -> Table:
     """A stamp keeps its latest token."""
+    if _is_appended(held, added, ANCHOR_KEY_LENGTH):
+        return np.concatenate([held, added])
     table = sort_rows(np.concatenate([held, added]))
     return table.compress(_mark_key_changes(table, ANCHOR_KEY_LENGTH)[1:], axis=0)
 
@@ -69,6 +76,8 @@ def merge_batches(held: Table, added: Table, previous: list[Table]) -> tuple[Tab
 
     A batch keeps its first arrival by the rule of `merge_arrivals`, whichever scores that report had.
     """
+    if len(previous) == 1 and _is_appended(held, added, BATCH_KEY_LENGTH):
+        return np.concatenate([held, added]), previous[0]
     table = sort_rows(np.concatenate([held, added]))
     is_change = _mark_key_changes(table, BATCH_KEY_LENGTH)
     if len(previous) == 1 and is_change.all():
@@ -94,7 +103,7 @@ def select_previous_scores(candidates: Table, batches: Table) -> Table:
 
 def has_repeated_number(batches: Table) -> bool:
     """Whether two of one journal's `batches` have the same number, and differ in more than their origin."""
-    if (batches[1:, NUMBER] > batches[:-1, NUMBER]).all():
+    if not np.count_nonzero(batches[1:, NUMBER] <= batches[:-1, NUMBER]):
         return False
     return len(np.unique(build_sort_keys(batches[:, NUMBER:BATCH_KEY_LENGTH]))) > len(
         np.unique(batches[:, NUMBER])
@@ -132,6 +141,14 @@ def mark_oldest_rows(table: Table, is_expired: Mask, divisor: int) -> Mask:
 def join_columns(table: Table, high: int, low: int) -> NDArray[np.uint64]:
     """Return one value for each row, which compares as the pair of those columns does."""
     return np.asarray(table[:, high].astype(np.uint64) << 32 | table[:, low])
+
+
+def _is_appended(held: Table, added: Table, key_length: int) -> bool:
+    """Whether a few `added` rows ascend by key, and follow the sorted `held` ones, as a new report's do."""
+    if len(added) > MAX_REPORT_BATCH_COUNT:
+        return False
+    keys = held[-1:, :key_length].tolist() + added[:, :key_length].tolist()
+    return all(map(operator.lt, keys, keys[1:]))
 
 
 def _mark_key_changes(table: Table, key_length: int) -> Mask:

@@ -30,6 +30,7 @@ class ReplicatedTable:
         self._digests: Digests = np.zeros(0, DIGEST_TYPE)  # by key; 0 for an absent row
         self._listeners: list[Callable[[int], object]] = []
         self._next_loaded_key = 0
+        self._damaged_keys: set[int] = set()  # at the loading, so they have no digest
         self.deletion_count = 0
 
     @property
@@ -48,7 +49,9 @@ class ReplicatedTable:
         """Read the next rows. Call it until `is_loaded`."""
         start, stop = self._next_loaded_key, self._next_loaded_key + LOADED_KEYS_PER_STEP
         self._next_loaded_key = stop = MAX_KEY if stop >= self.get_key_count(sensor_count) else stop
-        for key, value in scan_intact_rows(self._host.store, self.name, start, stop)[0]:
+        rows, damaged_keys = scan_intact_rows(self._host.store, self.name, start, stop)
+        self._damaged_keys.update(damaged_keys)
+        for key, value in rows:
             self._set_digest(key, value)
 
     def list_keys(self) -> NDArray[np.intp]:
@@ -63,6 +66,8 @@ class ReplicatedTable:
             raise ValueError(f"it has {len(value)} bytes, and {size_bytes} after decoding and encoding")
 
     def get_row(self, key: int) -> bytes:
+        if key < self._next_loaded_key and not self.has_row(key) and key not in self._damaged_keys:
+            return b""
         try:
             return self._host.store.get(self.name, key) or b""
         except DamagedRowError:
