@@ -2,13 +2,14 @@ from collections import Counter
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import pytest
 
 from maskvote.cloud.api.status import build_status
 from maskvote.gateway.radio_meter import BUCKET_DURATION_S, WINDOW_S, RadioMeter
 from maskvote.protocol import coap
-from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY, RadioUse
+from maskvote.protocol.backhaul_messages import DECODERS, MAX_CHANNEL_OCCUPANCY, RadioUse
 from maskvote.protocol.sensor_messages import Unanswered, decode_unanswered, encode_unanswered
 from tests.cloud.cluster_harness import Cluster
 from tests.sensor.radio_harness import RadioNetwork
@@ -29,6 +30,15 @@ def test_a_round_that_a_command_ends_keeps_the_figures():
     for clock.time_s in (60.0, 61.0):
         meter.update_use(round_period_s=60, channel_count=2)
         assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_050, 9050, {0: 9050, 1: 3000})
+
+
+def test_a_primary_accepts_the_use_of_a_standby_whose_clock_has_decreased():
+    meter, clock = create_meter()
+    meter.set_sensors({7: Mock(index=0, is_primary=False)})
+    for clock.time_s in (2 * BUCKET_DURATION_S + 5, 2 * BUCKET_DURATION_S - 5):
+        meter.add_bytes(7, 100)
+    data = msgspec.msgpack.encode(meter.take_standby_use(0))
+    assert DECODERS["gateway", "gateway"].decode(data).sizes_bytes == {0: {7: 200}}
 
 
 def test_hourly_figures_match_a_sum_over_every_datagram():

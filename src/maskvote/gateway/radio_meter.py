@@ -39,7 +39,8 @@ class _HourlyCounts:
         return {self._current_bucket - bucket: sizes for bucket, sizes in self._buckets.items()}
 
     def _expire_buckets(self) -> None:
-        if (current := int(self._get_time_s() // BUCKET_DURATION_S)) != self._current_bucket:
+        """The current bucket never decreases, so no age is negative: a partner would reject that."""
+        if (current := int(self._get_time_s() // BUCKET_DURATION_S)) > self._current_bucket:
             self._current_bucket = current
             for bucket in [bucket for bucket in self._buckets if bucket <= current - BUCKET_COUNT]:
                 self._totals -= self._buckets.pop(bucket)
