@@ -28,7 +28,7 @@ def print_phases(directory: Path) -> None:
         START_TIME_S,
         find_round_start_s(history, 2),
         history.find_record(RolloutEnded).start_s,
-        START_TIME_S + summary["training_duration_s"],
+        START_TIME_S + summary["schedules"][0]["start_s"] + summary["training_duration_s"],
     ]
 
     def sum_airtimes_s(rows: Rows) -> np.ndarray:

@@ -74,12 +74,14 @@ class SensorDriver:
             cluster.advance_time(end_s)
 
     async def send_reports(self) -> int:
-        """Run the time before the first wakes, whose airtime counts for round 1. Return the report count."""
+        """Run the time before the first wakes, which counts for round 1. Return the report count."""
         end_s = self._cluster.time_s
         self.periods.append(Period(1, end_s - self._sensors.report_lead_s, end_s))
         self._first_period_index = 1
         await self._run_until(end_s, np.zeros(len(self._plan.sensor_names), int))
-        return self._sensors.counters["reporting_sensors"]
+        if report_count := self._sensors.counters["reporting_sensors"]:
+            self.schedules[0].start_s = self.periods[0].start_s
+        return report_count
 
     async def run_attempt(
         self,

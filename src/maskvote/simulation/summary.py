@@ -22,7 +22,8 @@
   it above 1.
 - `gateway_duty_cycle_max`: the highest share of any 3,600 s in which one gateway transmitted. Duplicates
   count as the network's.
-- `training_duration_s`: simulated time until 99% of the sensors hold the release; null if they never do.
+- `training_duration_s`: simulated time from the first datagram until 99% of the sensors hold the release;
+  null if they never do.
 - `votes_acknowledged`, `_saved`, `_counted`, `_reported_uncounted`: distinct (round, sensor) pairs. The last
   were late or lost, or their district had no report.
 - `votes_unaccounted`, `votes_pending`: acknowledged without an outcome: a violation; or still open when the

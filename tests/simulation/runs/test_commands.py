@@ -17,6 +17,7 @@ from maskvote.model.model_file import load_model
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.simulation import fleet_data
 from maskvote.simulation.history.checker import check_history
+from maskvote.simulation.history.loading import load_history
 from maskvote.simulation.sensors import pool
 from tests.provisioning.running_cluster import run_cli
 from tests.recordings.clip_files import generate_samples, write_clip, write_manifest
@@ -78,6 +79,11 @@ def test_simulate_writes_its_results_and_verify_accepts_them(tmp_path):
         load_model(output / "model.maskvote").publication
     )
     assert summary["training_duration_s"] > 3 * summary["round_period_s"]
+    tables = load_history(output / "history").tables
+    assert (
+        summary["training_duration_s"]
+        >= tables["rollout_wakes"]["time_s"].max() - tables["datagrams"]["time_s"].min()
+    )
     assert summary["rounds"][-1]["radio_seconds_mean"] == pytest.approx(summary["radio_seconds_mean"])
     assert 0 < summary["commit_latency_s"]["p50"] <= summary["commit_latency_s"]["max"]
     assert load_model(output / "model.maskvote").version == 3
