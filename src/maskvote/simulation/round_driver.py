@@ -17,6 +17,7 @@ from maskvote.simulation.availability import draw_online_sensors
 from maskvote.simulation.cluster.faults import FaultInjector
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.messages import NodeStatus, PrepareRound
+from maskvote.simulation.cluster.release_delay import estimate_computation_s
 from maskvote.simulation.labels import build_label_imports
 from maskvote.simulation.run_plan import RunPlan
 from maskvote.simulation.schedules import ScheduleRun
@@ -105,6 +106,7 @@ class RoundDriver:
     async def run_rounds(self, on_commit: Callable[[], None]) -> None:
         """`on_commit` runs after each round."""
         start_cpu_ms = await self._cluster.measure_cpu_time()
+        self._cluster.set_release_held(True)
         while self._observed.version.is_training:
             await self._run_round()
             on_commit()
@@ -168,6 +170,10 @@ class RoundDriver:
             self._observed,
             f"version {self._observed.version.number} waits for its release",
         )
+        if observed.is_release_pending:
+            await self._wait_for_gateway_statuses(lambda status: status.is_release_pending)
+            await self._sensors.run_idle_periods(estimate_computation_s(self._plan.parameters.settings))
+        self._cluster.set_release_held(False)
         await self._wait_until(lambda: not observed.is_release_pending, description, RELEASE_TIMEOUT_S)
         if observed.verdict and observed.verdict.note.startswith(APPROVAL_NOTE):
             await self._approve_release(observed.verdict.version_number)

@@ -54,6 +54,7 @@ class SensorDriver:
         self.schedules = [ScheduleRun(0, START_TIME_S)]
         self.periods: list[Period] = []
         self._first_period_index = 0  # of a period with wakes
+        self._idle_period_index: int | None = None  # of the latest one
 
     @property
     def _finish_times_s(self) -> list[float]:
@@ -67,9 +68,8 @@ class SensorDriver:
         """Run the sensors for `duration_s` while no round is open."""
         cluster, stop_s = self._cluster, self._cluster.time_s + duration_s
         while cluster.time_s < stop_s:
-            end_s = min(stop_s, cluster.time_s + self._plan.parameters.round_period_s)
-            period_index = self._open_period(self._observed.version.number + 1, end_s)
-            is_polling = draw_polling_sensors(self._plan.availability, period_index)
+            is_polling = self._continue_idle_period()
+            end_s = min(stop_s, self.periods[-1].end_s)
             await self._run_until(end_s, is_polling * messages.CAN_WAKE)
             cluster.advance_time(end_s)
 
@@ -125,21 +125,18 @@ class SensorDriver:
         self, can_advance_time: bool, on_first_delivery: Callable[[], Awaitable[None]]
     ) -> None:
         """Run periods until every sensor with a live gateway has the release and its last vote's outcome."""
-        cluster, version_number = self._cluster, self._observed.version.number
+        cluster = self._cluster
         period_s, release = self._plan.parameters.round_period_s, self._observed.release
         target = messages.RolloutTarget(release.number if release else 0)
         max_gap_s = min(max(MAX_ROLLOUT_GAP_S, 30 * period_s), MAX_ROLLOUT_GAP_PERIODS * period_s)
         start_s = progress_s = self.schedules[-1].rollout_start_s = cluster.time_s
         while cluster.time_s < progress_s + max_gap_s:
-            is_polling = draw_polling_sensors(
-                self._plan.availability, len(self.periods) - self._first_period_index
-            )
+            is_polling = self._continue_idle_period()
             # Misses would prolong the last sensors' wait, and add the others' idle polls to the job's cost.
             is_polling |= (self._plan.availability.miss_rates == 1) | (
                 len(self._finish_times_s) >= ROLLOUT_SHARE * len(is_polling)
             )
-            end_s = cluster.time_s + period_s
-            self._open_period(version_number + 1, end_s)
+            end_s = self.periods[-1].end_s
             results = await self._run_until(end_s, is_polling * messages.CAN_WAKE, target)
             if not can_advance_time or not any(result.unfinished_count for result in results):
                 break
@@ -156,6 +153,15 @@ class SensorDriver:
         for team in self._adversary.teams:
             is_tampered[team.select_active_sensors(round_number)] = True
         return is_tampered
+
+    def _continue_idle_period(self) -> NDArray[np.bool_]:
+        """Open a period without a round, unless one is unfinished. Return bool[N]: who can wake in it."""
+        time_s = self._cluster.time_s
+        is_last = self._idle_period_index == len(self.periods) - 1 - self._first_period_index
+        if self._idle_period_index is None or not is_last or time_s >= self.periods[-1].end_s:
+            end_s = time_s + self._plan.parameters.round_period_s
+            self._idle_period_index = self._open_period(self._observed.version.number + 1, end_s)
+        return draw_polling_sensors(self._plan.availability, self._idle_period_index)
 
     def _open_period(self, round_number: int, end_s: float) -> int:
         """Return the period's index."""

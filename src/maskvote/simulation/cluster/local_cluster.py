@@ -117,6 +117,9 @@ class LocalCluster:
         self._shared.time_s[0] = max(time_s, self.time_s)
         self._run_due_timers(self.nodes)
 
+    def set_release_held(self, is_held: bool) -> None:
+        self._shared.holds_release[0] = is_held
+
     def are_answering_gateways_live(self) -> bool:
         states = self._shared.radio_states[: len(self.gateways)]
         return states.tobytes().count(RadioState.ANSWERING) <= len(self.observed.live_gateways)

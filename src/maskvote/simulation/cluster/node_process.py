@@ -27,6 +27,7 @@ from maskvote.simulation.cluster import messages
 from maskvote.simulation.cluster.admission import OutOfOrderAdmission, attach_duty_cycle
 from maskvote.simulation.cluster.fork_server import watch_channel
 from maskvote.simulation.cluster.logical_clock import LogicalClock
+from maskvote.simulation.cluster.release_delay import ReleaseHoldingWorker
 from maskvote.simulation.cluster.shared_state import get_shared_state
 from maskvote.simulation.history.node_recorder import NodeRecorder
 from maskvote.simulation.history.records import ReportForged
@@ -117,6 +118,8 @@ class NodeAgent:
             attach_duty_cycle(node.intake.duty_cycle, node.index)
             node.intake.admission = OutOfOrderAdmission(node.intake.duty_cycle)
             self._window_server = WindowServer(node.intake, self.clock)
+        else:
+            node.host.worker = ReleaseHoldingWorker(node)
         self._recorder.attach_node(node)
         watch_channel(self._channel, self._read_requests)
 

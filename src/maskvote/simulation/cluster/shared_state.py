@@ -22,8 +22,8 @@ class RadioState(IntEnum):
 
 
 class SharedState:
-    """`time_s` and `skipped_s` have one element. Each node, cloud nodes first, writes the network time of
-    its next timer to `timer_due_times_s`. The other arrays are indexed by gateway.
+    """`time_s`, `skipped_s` and `holds_release` have one element. Each node, cloud nodes first, writes the
+    network time of its next timer to `timer_due_times_s`. The other arrays are indexed by gateway.
 
     The sensors' processes write `gateway_times_s`, the arrival time of each gateway's current request, and
     `channel_loads`. That time runs ahead of `time_s` within a period, and decreases when a sensor is resumed.
@@ -34,6 +34,7 @@ class SharedState:
     def __init__(self) -> None:
         self.time_s = memoryview(mmap.mmap(-1, 8)).cast("d")
         self.skipped_s = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self.holds_release = memoryview(mmap.mmap(-1, 1))  # see release_delay.py
         node_count = CLOUD_NODE_COUNT + MAX_DISTRICT_COUNT
         self.timer_due_times_s = memoryview(mmap.mmap(-1, 8 * node_count)).cast("d")
         self.gateway_times_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
