@@ -16,7 +16,8 @@
 - `release_size_bytes`: the last release's mask, coded against version 0.
 - `honest_suspect_count`, `attacker_suspect_count`: sensors on the final suspect list; `*_district_count`
   counts districts.
-- `radio_seconds_mean`, `_max`, `_worst_hour`: per honest sensor, from first contact to the release.
+- `radio_seconds_mean`, `_max`, `_worst_hour`: per honest sensor, over the whole run: until the last sensor
+  holds the release and has polled. `schedules` also has the mean at the end of `training_duration_s`.
 - `listening_seconds_mean`, `rollout_seconds_mean`: parts of that mean.
 - `channel_occupancy_max`: the busiest channel's airtime in any period, rollout included. Collisions can take
   it above 1.
