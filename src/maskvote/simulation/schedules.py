@@ -53,6 +53,7 @@ def summarize_schedule(
     return {
         "start_version": schedule.start_number,
         "start_s": schedule.start_s - START_TIME_S,
+        "end_s": None if is_last else schedule.end_s - START_TIME_S,
         "release_number": schedule.release.number if schedule.release else None,
         "duration_to_release_s": schedule.rollout_start_s and schedule.rollout_start_s - schedule.start_s,
         "duration_to_50_percent_s": schedule.get_duration_s(len(plan.sensor_names), 0.5),

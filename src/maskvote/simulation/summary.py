@@ -37,9 +37,9 @@
 - `rounds`: per version: `version`, `mask_sha256`, `reporting_gateways` (`used_gateways` answered first),
   `votes_counted`, `attacker_votes_counted`, `channel_occupancy`, cumulative `radio_seconds_mean`, and
   `balanced_accuracy` of its keep probabilities on up to 10,000 test clips.
-- `schedules`: one, unless a benchmark has retrained: its `start_version`, `start_s`, `release_number`,
-  `duration_to_release_s`, `duration_to_50_percent_s`, `training_duration_s`, `radio_seconds_mean`,
-  `radio_seconds_mean_at_99_percent` and accuracies.
+- `schedules`: one, unless a benchmark has retrained: its `start_version`, `start_s`, `end_s`,
+  `release_number`, `duration_to_release_s`, `duration_to_50_percent_s`, `training_duration_s`,
+  `radio_seconds_mean`, `radio_seconds_mean_at_99_percent` and accuracies.
 """
 
 from collections import Counter, defaultdict
