@@ -129,6 +129,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Training 200,000 sensors in the simulator](full-size-simulation.md)
 - [A trial tests on sensors that did not train](held-out-sensors.md)
 - [Three figures of the simulator that misled](misleading-figures.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Signal family A](signal-family-a.md)
 - [Held-out signal family B](signal-family-b.md)
 - [Signal family C](signal-family-c.md)
