@@ -51,6 +51,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Fitting the job to the channels](radio-plan.md)
 - [The shortest useful round period](round-period.md)
 - [Invitations follow rounds, and bound a sensor's votes](cohorts.md)
+- [A schedule waits only for its own cohort](early-start.md)
 - [A shared channel in front of real gateways](shared-channel.md)
 - [The gateways' duty cycle](duty-cycle.md)
 - [Broadcast releases](broadcast.md)

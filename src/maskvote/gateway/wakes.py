@@ -7,7 +7,7 @@ Gateways know the review's invitations in advance, so its first round needs no w
   needs for this.
 - Vote: between 10% and 70% of the period, spread evenly over the district's invited sensors.
 - Poll: once per poll interval, evenly spread. During training, between 80% of a period and 6% of the next,
-  away from the votes.
+  away from the votes. Between schedules, a candidate of the NextCohort polls several times per interval.
 - Release: the poll after the schedule's end. Each sensor has its own slot, 9 s apart at 20 kbit/s and a duty
   cycle of 10%, or closer with broadcast.
 
@@ -27,6 +27,7 @@ from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.rollout import RolloutSlots
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol.cohorts import UNLIMITED_RADIO
+from maskvote.protocol.next_cohort import KEY_LIFETIME_S
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import Participation
 from maskvote.protocol.votes import VoteStatus
@@ -168,7 +169,26 @@ class WakePlanner:
         if version.is_training and not schedule.is_paused and min_sleep_s > period_s:
             periods, offset = divmod((sleep_s - remaining_s) / period_s, 1)
             return remaining_s + period_s * (periods + POLL_WINDOW_START + POLL_WINDOW_LENGTH * offset)
-        return sleep_s
+        return min(sleep_s, self._compute_candidate_sleep_s(district, position, remaining_s, poll_s))
+
+    def _compute_candidate_sleep_s(
+        self, district: ServedDistrict, position: int, remaining_s: float, poll_s: float
+    ) -> float:
+        """Return the time until a candidate's extra poll, or infinity. `poll_s` is that to any regular one.
+
+        A schedule may start at any time, and its candidates must then wake within NextCohort.max_sleep_s. No
+        sleep is longer than KEY_LIFETIME_S, so only the candidates of today and tomorrow matter.
+        """
+        if (cohort := district.next_cohort) is None:
+            return math.inf
+        time_s = self._intake.certified.version.deadline_s - remaining_s  # on the leader's clock
+        interval_s = cohort.plans[0].poll_interval_s / cohort.poll_count
+        for day_offset, start_s in enumerate((0.0, KEY_LIFETIME_S - time_s % KEY_LIFETIME_S)):
+            day_time_s = time_s + day_offset * KEY_LIFETIME_S
+            if district.is_candidate(position, self._intake.parameters.cohort_seed, day_time_s):
+                min_sleep_s = max(start_s, cohort.max_sleep_s - interval_s)
+                return (poll_s - min_sleep_s) % interval_s + min_sleep_s
+        return math.inf
 
 
 def compute_vote_sleep(skipped_periods: int, remaining: float, phase: float) -> float:

@@ -15,6 +15,7 @@ from maskvote.protocol.log_messages import (
     WitnessReply,
     WitnessRequest,
 )
+from maskvote.protocol.next_cohort import NextCohort
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.report_backhaul import CloudReportMessage, GatewayReportReply, GatewayReportRequest
@@ -231,6 +232,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     Unless `base_number` is None, the version's levels are a level diff from that version's.
     `teacher` is None if the gateway holds it or needs none. Its levels are a level diff from the version's.
     `review_plans` has each district's plan for the review rounds, while those are still to come.
+    `next_cohorts` has each district's part of the next schedule's cohort, between two schedules.
     `assignment_patch` replaces `assignment`. Its base is the held (generation, Assignment) as MessagePack.
     `stage` names the sample that gets `staged_release`, which is None if the gateway holds it.
     """
@@ -251,6 +253,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     assignment_patch: Patch | None = None
     stage: Stage | None = None
     staged_release: CertifiedRelease | None = None
+    next_cohorts: dict[int, NextCohort] = {}
 
 
 class RoundPreparation(Message, frozen=True, tag=53):

@@ -49,12 +49,12 @@ def plan_cohort(
     parameters: ClusterParameters,
     fleet: Fleet,
     districts: Sequence[District],
-    version_number: int,
+    key_index: int,
     is_review: bool = False,
 ) -> Cohort:
-    """Return the cohort for one kind of round. The schedule's first `version_number` selects its order."""
+    """Return the cohort for one kind of round. `key_index` selects the order, and is new for a schedule."""
     planner = create_planner(parameters.settings, parameters.radio, fleet, districts)
-    key = derive_key(parameters.cohort_seed, version_number)
+    key = derive_key(parameters.cohort_seed, key_index)
     return planner.build_cohort(
         get_schedule(parameters, fleet), get_review_key(key) if is_review else key, is_review
     )

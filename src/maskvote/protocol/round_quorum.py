@@ -9,11 +9,14 @@ from maskvote.protocol.registry import QUORUM_PERCENT, get_quorum_size
 # Tampered sensors never sleep. If they are 10% of the invited, this keeps them below a third of any round,
 # while a fleet that misses 40% of its deadlines still reaches it with 40% of the districts down.
 MIN_TURNOUT = 1 / 3
+# While a schedule relies on the extra polls of its NextCohort. If those have failed, as after a step of the
+# leader's clock, this keeps the tampered sensors below a fifth of a round until the others have woken.
+MIN_EARLY_TURNOUT = 1 / 2
 MAX_LISTED_GATEWAYS = 10
 
 
-def get_required_turnout(invited_count: int) -> int:
-    return math.ceil(invited_count * MIN_TURNOUT)
+def get_required_turnout(invited_count: int, precedes_wakes: bool = False) -> int:
+    return math.ceil(invited_count * (MIN_EARLY_TURNOUT if precedes_wakes else MIN_TURNOUT))
 
 
 def get_required_report_count(gateway_count: int, idle_count: int, responsive_idle_count: int) -> int:
@@ -28,6 +31,7 @@ class Turnout:
     """The result of one pass. An abstention is an invited sensor that woke with too few clips to vote.
 
     `gateway_count` excludes the idle gateways. Those have no district, and report only their version.
+    `precedes_wakes`: some sensors may still have a wake from before the schedule.
     """
 
     gateway_count: int
@@ -37,6 +41,7 @@ class Turnout:
     abstention_count: int
     idle_count: int = 0
     responsive_idle_count: int = 0
+    precedes_wakes: bool = False
 
     def has_gateway_quorum(self) -> bool:
         return self.reporting_count >= self.get_required_report_count()
@@ -49,7 +54,7 @@ class Turnout:
         return (
             self.has_gateway_quorum()
             and self.vote_count > 0
-            and answer_count >= get_required_turnout(self.invited_count)
+            and answer_count >= get_required_turnout(self.invited_count, self.precedes_wakes)
         )
 
     def describe_shortfall(
@@ -57,7 +62,7 @@ class Turnout:
     ) -> str:
         answer_count, required_count = (
             self.vote_count + self.abstention_count,
-            get_required_turnout(self.invited_count),
+            get_required_turnout(self.invited_count, self.precedes_wakes),
         )
         absence = _list_gateways("not connected or not caught up", unavailable) + _list_gateways(
             "not answering", awaited

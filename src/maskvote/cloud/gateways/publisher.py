@@ -22,6 +22,7 @@ from maskvote.cloud.state.assignments import get_district_gateways, list_gateway
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.invitations import (
     get_district_cohorts,
+    get_district_next_cohorts,
     get_district_review_plans,
     get_invited_sensors,
 )
@@ -449,6 +450,7 @@ class Publisher:
         )
         known_round = held.version_number if nonce is None else 0
         cohorts, review_plans = get_district_cohorts(state), get_district_review_plans(state)
+        next_cohorts = get_district_next_cohorts(state)
         teacher_key = shared.kind.teacher_number, shared.certified.key_set.generation
         update = replace(
             shared,
@@ -462,6 +464,7 @@ class Publisher:
             staged_release=None if held.staged_key == get_release_key(staged) else staged,
             teacher=None if held.review_keys.teacher == teacher_key else self._get_shortened_teacher(),
             review_plans={index: review_plans[index] for index in districts if index < len(review_plans)},
+            next_cohorts={index: next_cohorts[index] for index in districts if index < len(next_cohorts)},
         )
         # Only a new version for a gateway with no other update in transit may take another path.
         is_independent = nonce is None and not is_reassigned and session.update_sent_s is None

@@ -81,6 +81,7 @@ class Collection:
         self._responsive_idle_gateways: set[int] = set()
         self._gateway_count = len(state.topology.list_enrolled_gateways()) - len(self._idle_gateways)
         self._invited = get_invited_sensors(state, attempt)
+        self._precedes_wakes = attempt * state.parameters.round_period_s < (state.open_round.unwoken_s or 0.0)
         self._invited_counts: list[int] = self._invited.district_counts.tolist()
         self.is_complete = False
         self.failure: str | None = None
@@ -126,6 +127,7 @@ class Collection:
             sum(report.abstention_count for report in reports.values()),
             len(self._idle_gateways),
             self._count_responsive_idle_gateways(),
+            self._precedes_wakes,
         )
 
     def _count_responsive_idle_gateways(self) -> int:
@@ -281,7 +283,7 @@ class Collection:
             on_finish,
             {index for index in candidates if not self._invited_counts[index]},
             self._publisher.is_redundant(),
-            get_required_turnout(len(self._invited.indexes)),
+            get_required_turnout(len(self._invited.indexes), self._precedes_wakes),
             get_spare_gateways(self._state),
             self._is_awaiting_redial,
         )

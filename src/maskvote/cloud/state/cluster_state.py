@@ -20,6 +20,7 @@ from maskvote.cloud.state.cohort_parts import (
     plan_cohort_parts,
 )
 from maskvote.cloud.state.district_sensors import DistrictSensors, FleetSplitter
+from maskvote.cloud.state.early_start import NEXT_COHORT_PART, EarlyStart, plan_early_start
 from maskvote.cloud.state.enrollments import ENROLLMENTS_PART
 from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, encode_part
 from maskvote.cloud.state.release_state import ReleaseJob, Releases
@@ -46,6 +47,7 @@ from maskvote.protocol.entries import (
     decode_record,
     encode_record,
 )
+from maskvote.protocol.next_cohort import NextCohort
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology, get_quorum_size
 from maskvote.protocol.releases import Release
 from maskvote.protocol.stages import StageVerdict
@@ -83,19 +85,24 @@ class OpenRound(msgspec.Struct, frozen=True):
     """`is_waking`: the round lasts until sleeping sensors have woken, as the first of a new schedule does.
 
     `wait_s` is the time by which that, or the fleet's first contact, extends the round. After a schedule,
-    it is the longest sleep that any sensor was given.
+    it is the longest sleep that any sensor of the next cohort was given.
 
     `missed_share` sums `estimate_missed_share` over the recent changes of the plan for which no round has
     waited. It is not stored while it is 0.
 
     `keeps_deadline` marks a wait that only `missed_share` has caused. If a command ends the round, the next
     one inherits the remainder of that wait.
+
+    A schedule that waits only for the NextCohort takes its order from `key_index`, which its first version
+    has. For `unwoken_s` after the round's first deadline, other sensors may still have a wake from before it.
     """
 
     is_waking: bool = False
     wait_s: float = 0.0
     missed_share: float | msgspec.UnsetType = msgspec.UNSET
     keeps_deadline: bool | msgspec.UnsetType = msgspec.UNSET
+    key_index: int | msgspec.UnsetType = msgspec.UNSET
+    unwoken_s: float | msgspec.UnsetType = msgspec.UNSET
 
     def get_duration_s(self, period_s: float) -> float:
         return period_s + self.wait_s
@@ -224,6 +231,13 @@ class ClusterState:
         return Cohort(
             self.read_part(PLAN_PART, StoredPlan).plan, self.read_part(PROGRESS_PART, CohortProgress)
         )
+
+    @property
+    def next_cohort(self) -> NextCohort | None:
+        """The sensors that poll more often, or None during a schedule."""
+        if self.version.is_training or not self.log.has_part(NEXT_COHORT_PART):
+            return None
+        return self.read_part(NEXT_COHORT_PART, cast(type[NextCohort | None], NextCohort | None))
 
     @property
     def round_key(self) -> RoundKey:
@@ -382,9 +396,13 @@ def _plan_open_round(
     parameters: ClusterParameters,
     closes_round: bool,
     added_missed_share: float,
+    candidate_wait_s: float | None,
     now_s: float,
 ) -> OpenRound:
-    """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them."""
+    """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them.
+
+    `candidate_wait_s` is EarlyStart.wait_s.
+    """
     previous, current = state.open_round, state.parameters
     is_idle = not state.version.is_training
     wait_s = previous.wait_s if is_idle or (previous.is_waking and not closes_round) else 0.0
@@ -411,7 +429,9 @@ def _plan_open_round(
     missed_share = has_cohort * (
         max(0.0, (previous.missed_share or 0.0) - expired_share) + added_missed_share
     )
-    if is_idle or learning.is_finished or misses_invitations:
+    if candidate_wait_s is not None:
+        wait_s = max(wait_s, candidate_wait_s)
+    elif is_idle or learning.is_finished or misses_invitations:
         wait_s = max(wait_s, state.cohort.plan.max_sleep_s)
     elif is_faster:
         wait_s = max(
@@ -423,7 +443,20 @@ def _plan_open_round(
     keeps_deadline, wait_s = wait_s == 0 and share_wait_s > 0, max(wait_s, share_wait_s)
     if wait_s >= state.cohort.plan.max_sleep_s:
         missed_share = 0.0
-    return OpenRound(wait_s > 0, wait_s, missed_share or msgspec.UNSET, keeps_deadline or msgspec.UNSET)
+    key_index, unwoken_s = None, 0.0
+    if previous.unwoken_s and not learning.is_finished:
+        elapsed_s = closes_round * (current.round_period_s + max(0.0, now_s - state.version.deadline_s))
+        unwoken_s = max(0.0, previous.unwoken_s - elapsed_s)
+    elif state.next_cohort and not learning.is_finished and wait_s < state.cohort.plan.max_sleep_s:
+        key_index, unwoken_s = state.next_cohort.get_key_index(now_s), state.cohort.plan.max_sleep_s - wait_s
+    return OpenRound(
+        wait_s > 0,
+        wait_s,
+        missed_share or msgspec.UNSET,
+        keeps_deadline or msgspec.UNSET,
+        key_index or msgspec.UNSET,
+        unwoken_s or msgspec.UNSET,
+    )
 
 
 def _fit_rounds(
@@ -506,8 +539,18 @@ def build_version_change(
         planner = state.compute_cached("planner", ["parameters", "fleet", "topology"], build_planner)
     inputs = CohortInputs(parameters, fleet, topology or state.topology, learning.publication.step)
     missed_share = _estimate_added_missed_share(state, learning, inputs, planner, closes_round)
+    early_start = EarlyStart(None, None)
+    if learning.is_finished or state.next_cohort:
+        # After a restore, the gateways may have followed a later cohort than the log's.
+        announced = None if state.log.needs_new_version else state.next_cohort
+        elapsed_s = now_s - state.version.deadline_s
+        early_start = plan_early_start(
+            announced, state.sensor_cells, inputs, learning, planner, number, elapsed_s
+        )
+    if learning.is_finished and (early_start.cohort or state.log.has_part(NEXT_COHORT_PART)):
+        parts[NEXT_COHORT_PART] = early_start.cohort
     open_round, period_s = (
-        _plan_open_round(state, learning, parameters, closes_round, missed_share, now_s),
+        _plan_open_round(state, learning, parameters, closes_round, missed_share, early_start.wait_s, now_s),
         parameters.round_period_s,
     )
     grid_s = now_s - math.remainder(now_s - state.version.deadline_s, state.parameters.round_period_s)

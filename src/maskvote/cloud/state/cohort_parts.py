@@ -59,12 +59,10 @@ class CohortParts(NamedTuple):
         return {PLAN_PART: self.stored, PROGRESS_PART: self.progress}
 
 
-def plan_cohort_parts(
-    inputs: CohortInputs, version_number: int, previous: Cohort | None = None
-) -> CohortParts:
+def plan_cohort_parts(inputs: CohortInputs, key_index: int, previous: Cohort | None = None) -> CohortParts:
     """Plan a new schedule, or the rest of the one that `previous` belongs to."""
     parameters, fleet, districts = inputs.parameters, inputs.fleet, inputs.topology.districts
-    cohort = plan_cohort(parameters, fleet, districts, version_number, inputs.is_review)
+    cohort = plan_cohort(parameters, fleet, districts, key_index, inputs.is_review)
     if previous is not None:
         cohort = continue_cohort(previous, cohort.plan)
     review_plan = None

@@ -17,7 +17,9 @@ from maskvote.cloud.state.cohort_parts import (
     plan_cohort_parts,
     update_cohort_parts,
 )
+from maskvote.cloud.state.early_start import NEXT_COHORT_PART
 from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.protocol.next_cohort import NextCohort
 from maskvote.training.cohort import (
     STRATUM_COUNT,
     Cohort,
@@ -76,6 +78,18 @@ def get_district_review_plans(state: ClusterState) -> list[CohortPlan]:
     return state.compute_cached("district_review_plans", [PLAN_PART], split_districts)
 
 
+def get_district_next_cohorts(state: ClusterState) -> list[NextCohort]:
+    """Return each district's part of `state.next_cohort`. The list is empty without one."""
+    if (cohort := state.next_cohort) is None:
+        return []
+
+    def split_districts() -> list[NextCohort]:
+        parts = zip(*(split_cohort(Cohort(plan), state.sensor_cells) for plan in cohort.plans), strict=True)
+        return [msgspec.structs.replace(cohort, plans=(first.plan, second.plan)) for first, second in parts]
+
+    return state.compute_cached("district_next_cohorts", [NEXT_COHORT_PART], split_districts)
+
+
 def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]:
     """Return the cohort's parts after `change`. They change only together with the version."""
 
@@ -101,6 +115,7 @@ def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]
     # Only a schedule that starts on an idle fleet gets a new order, since sleeping sensors follow the old
     # one.
     if version.is_training and not state.version.is_training:
-        return plan_cohort_parts(inputs, version.number).get_parts()
+        key_index = get_next_part("open_round", state.open_round).key_index or version.number
+        return plan_cohort_parts(inputs, key_index).get_parts()
     updated = update_cohort_parts(CohortParts(stored, cohort.progress), inputs)
     return {PROGRESS_PART: cohort.progress} if updated.stored is stored else updated.get_parts()

@@ -1,0 +1,36 @@
+# A schedule waits only for its own cohort
+
+## Problem
+
+After `retrain`, the first round lasted one longest sleep, so that every sensor had a wake from the new plan. For 1,000,000 sensors that is 12 h, before
+3 h of rounds and the rollout. Starting sooner favors the attackers, who never sleep.
+
+## The floor is the poll interval
+
+I first aimed at a wait of 30 minutes and a total of 4 h. That was a wrong guess: a sleeping sensor learns of a release only at its next poll, so 99% of the
+fleet hold it no sooner than 99% of the poll interval after `retrain`, whatever the rounds do. That is 10.9 h. The rounds only have to end within it.
+A shorter wait still delivers the release sooner to the sensors that poll early.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Start early, and invite as usual | After 3 h, 27% of the honest sensors have polled, so attackers cast 41% of the votes in place of 16% (calculated) |
+| A shorter poll interval | A rollout after a failover needs about 7 h of it. That gives 11.7 h for 57% more idle polls (calculated) |
+| Invite only sensors whose assigned poll has passed | No extra polls. But polls follow the roster's public order, and even a secret order can be overheard and stays for months: attackers with adjacent polls would have up to 4 times their share of a review. Each idle version also moves the polls. Not built |
+| Announce the next cohort, and let it poll more often | It needs no clock. But its extra polls show an eavesdropper, a month ahead, the 2% of the fleet that will decide the review |
+| The same, with a sleep that grows with the sensor's first round | Fewer polls for the same wait, but each change of the period or the round counts invalidates it |
+| **The same with one sleep for all candidates, and a new order every day** | Chosen |
+
+The candidates are a sample by a secret key, like any cohort, so an attacker gains nothing by its position, its district or the time of its polls. The gateway and the leader derive the day from the
+leader's clock. Nothing is stored per sensor, so a restart or a failover of a gateway changes nothing.
+
+## When the prediction fails
+
+A step of the leader's clock into another day selects sensors that were no candidates. [Time slots](cohorts.md#rounds-or-time) had the same weakness. The leader cannot always know of a step, so
+the rounds check the result: until one longest sleep has passed, they need half of their sensors in place of a third. A fleet that misses 40% of its wakes has about 60%. With the wrong sensors, the rounds
+are delayed until enough have woken, and attackers give at most 20% of the answers. That is about what the plan already tolerates after a change of labels. A fleet that cannot reach half waits as long as before.
+The bound is on a round's answers, not on each stratum's: sensors with a leak are candidates on every day, and can supply most of that half in a labelled round.
+
+Changes between schedules add candidates who still have a long sleep. The leader sums their share, per stratum, and waits for the longest sleep above 5%. That is stricter than the 20% during a schedule,
+because newly labelled sensors are the reason for most retraining.
