@@ -45,6 +45,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Format 2 of the sensor protocol](sensor-protocol-2.md)
 - [A CoAP and OSCORE path of our own](oscore-fast-path.md)
 - [Session keys without stored counters](session-keys.md)
+- [A first fetch without a handshake](early-fetch.md)
 - [The mask codec](mask-codec.md)
 - [Bytes per round on the sensor link](radio-overhead.md)
 - [Radio baselines, byte ranges and pacing](radio-baselines.md)

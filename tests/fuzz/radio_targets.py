@@ -162,6 +162,24 @@ def check_gateway(data):
         network.clock.advance_time(0.05)
     assert all(len(transmission.data) <= MAX_DATAGRAM_BYTES for transmission in network.transmissions)
     assert set(network.list_voters()) <= {0}
+    _check_early_fetches(data)
+
+
+def _check_early_fetches(data):
+    """No early request is stored as a vote or report, or gets a long reply."""
+    network, id_context = RadioNetwork(40, cohort_size=4), messages.build_id_context(b"", bytes(8), 1024, 4)
+    gateway = network.gateways[0]
+    index = next(index for index in network.roster if not gateway.node.intake.is_invited(index))
+    pair_key = keys.derive_pair_key(radio_harness.get_secret(index), 0, 0)
+    context = messages.derive_context(pair_key, id_context, index, is_sensor=True)
+    for number, part in enumerate(data.split(SEPARATOR), 1):
+        partial_iv = oscore.encode_integer(number)
+        option = oscore.encode_option(oscore.RequestOption(partial_iv, bytes([index]), id_context))
+        request = coap.Message(coap.POST, {coap.OSCORE: option}, context.encrypt(partial_iv, part))
+        gateway.service.handle_datagram(coap.encode_datagram(coap.NON_CONFIRMABLE, number, b"", request), 0)
+        network.clock.advance_time(0.05)
+    assert all(len(item.data) <= messages.MAX_EARLY_REPLY_BYTES for item in network.transmissions)
+    assert not network.list_voters() and not gateway.node.intake.reports.queue.get_journal_id(index)
 
 
 def build_request_seeds():
@@ -201,6 +219,10 @@ def check_sensor(data):
         if not (transmission.is_uplink and coap.OSCORE in request.message.options and parts):
             return deliver_datagram(transmission)
         option = oscore.decode_option(request.message.options[coap.OSCORE])
+        if option.kid_context is not None and messages.is_early_id_context(option.kid_context):
+            return deliver_datagram(
+                transmission
+            )  # The gateway has invited the sensor, and sends a challenge.
         if option.kid_context is not None:
             contexts.append(messages.derive_context(pair_key, option.kid_context, 0, is_sensor=False))
         plaintexts, replies = parts.pop(0).split(LEADING_SEPARATOR), []

@@ -1,8 +1,10 @@
 """A gateway sends its contacts again to a cloud node whose disk is older than its answers."""
 
+import numpy as np
 import pytest
 
 from maskvote.cloud.state import commands
+from maskvote.protocol.report_backhaul import CONTACT_ROW, EARLY_FETCH_CURSOR
 from tests.reports.report_harness import ReportCluster, create_report
 
 
@@ -31,3 +33,18 @@ def test_contacts_return_after_all_cloud_nodes_start_from_old_disks(is_restored)
         cluster.run_recovery(backup)
     cluster.scheduler.run_for(10)
     assert cluster.leader.reports.contacts.get_rows().tolist() == expected
+
+
+def test_an_early_fetch_counts_only_as_a_sensors_first_contact():
+    """A gateway whose disk lacks the contact serves a replay of it."""
+    cluster = ReportCluster()
+    cluster.get_relay(0).contacts.record_fetch(0, 7, 0)
+    cluster.scheduler.run_for(100)
+    expected = cluster.leader.reports.contacts.get_rows()[0].tolist()
+    cluster.get_relay(0).contacts.record_fetch(0, 0, EARLY_FETCH_CURSOR)
+    cluster.scheduler.run_for(10)
+    assert expected[2] == 7
+    assert all(cloud.node.reports.contacts.get_rows()[0].tolist() == expected for cloud in cluster.clouds)
+    contacts, now_s = cluster.leader.reports.contacts, int(cluster.now_s)
+    contacts.add_contacts(np.array([(5, now_s, 0, EARLY_FETCH_CURSOR)], CONTACT_ROW))
+    assert contacts.take_rows(np.array([5])).tolist() == [(5, now_s, 0, 0)]

@@ -108,7 +108,7 @@ def test_sensors_sleep_through_rounds_that_do_not_invite_them_and_get_the_final_
         cohort = advance_cohort(cohort, cells, invited)
     votes = [(vote["round_number"], vote["sensor_index"]) for vote in network.events["vote_acknowledged"]]
     assert sorted(votes) == invitations
-    assert len(network.transmissions) == 4 * 40 + 4 * len(votes) - 2 * sum(draw == 1 for draw, _ in votes)
+    assert len(network.transmissions) == 2 * 40 + 4 * len(votes)  # Round 1's voters have a challenge instead.
     network.commit_round(is_training=False)
     network.publish_release()
     network.clock.advance_time(600 * 48)

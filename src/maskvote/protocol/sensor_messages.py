@@ -26,6 +26,11 @@ MAX_ID_CONTEXT_SIZE_BYTES = 2 * NONCE_SIZE_BYTES + 3
 # A burst is the datagrams that one end sends without waiting. All but the last are its leading datagrams.
 MAX_BURST_LENGTH = 4
 MIN_DATAGRAM_BYTES = 64
+# An early fetch has proved no address, so its reply is one datagram of at most this size.
+MAX_EARLY_REPLY_BYTES = 96
+# That reply's OSCORE option has a kid context: the gateway's nonce and its datagram limit.
+_EARLY_OPTION_PREFIX = bytes([0x10, NONCE_SIZE_BYTES + 2])
+EARLY_OPTION_BYTES = len(_EARLY_OPTION_PREFIX) + NONCE_SIZE_BYTES + 2
 MIN_REPLY_LIMIT_BYTES = 256  # holds the header, a key set and all small sections
 HASH_PREFIX_SIZE_BYTES = 2
 ETAG_SIZE_BYTES = 4
@@ -208,6 +213,22 @@ def decode_id_context(id_context: bytes) -> tuple[bytes, int, int]:
     if not 1 <= burst_length <= MAX_BURST_LENGTH:
         raise ValueError(f"burst_length is {burst_length}, expected 1 to {MAX_BURST_LENGTH}")
     return id_context[:NONCE_SIZE_BYTES], max_datagram_bytes, burst_length
+
+
+def is_early_id_context(id_context: bytes) -> bool:
+    """Whether it lacks the gateway's nonce. Only requests are ever protected with its keys."""
+    return len(id_context) - NONCE_SIZE_BYTES in (2, 3)
+
+
+def encode_early_option(gateway_nonce: bytes, max_datagram_bytes: int) -> bytes:
+    return _EARLY_OPTION_PREFIX + gateway_nonce + max_datagram_bytes.to_bytes(2)
+
+
+def decode_early_option(option: bytes, generation: int) -> Challenge:
+    """`generation` is that of the request's keys, which the gateway must share to have decrypted it."""
+    if len(option) != EARLY_OPTION_BYTES or not option.startswith(_EARLY_OPTION_PREFIX):
+        raise ValueError(f"OSCORE option {option.hex()} is not that of a reply to an early fetch")
+    return decode_challenge(option[len(_EARLY_OPTION_PREFIX) :] + encode_varint(generation))
 
 
 def get_reply_iv(partial_iv: bytes, burst_index: int) -> bytes:

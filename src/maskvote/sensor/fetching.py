@@ -70,6 +70,8 @@ class Fetcher:
             client, download = link.clients[index], link.downloads.get(index)
             request = self._build_request(index, is_abstaining, bool(replies) or link.timing.was_unreachable)
             start_s = self.store.host.duration_clock.get_time_s()
+            if self._is_first_contact(index):
+                link.omit_hello(index)
             client.start_fetch(request, download, partial(self._extend_request, index))
             reply = yield from link.run_operation(
                 client, Operation(max_attempt_count, self._get_spare_bytes())
@@ -112,6 +114,16 @@ class Fetcher:
         is_probe = not due and failover.has_failed(first) and not all(map(failover.has_failed, others))
         return [(first, 1 if is_probe else None), *plan]
 
+    def _is_first_contact(self, gateway_index: int) -> bool:
+        """Whether a gateway may serve the fetch early. A report needs a session, and a probe is cheaper."""
+        link = self.link
+        return not (
+            link.timing.has_had_reply
+            or link.clients[gateway_index].has_session
+            or link.failover.has_failed(gateway_index)
+            or self.reporter.has_backlog(gateway_index)
+        )
+
     def _can_divert(self, gateway_index: int) -> bool:
         """Whether a fetch that finds no budget at that gateway may go to the other one.
 
@@ -151,6 +163,8 @@ class Fetcher:
         self, gateway_index: int, request: FetchRequest, max_size_bytes: int
     ) -> tuple[FetchRequest, Report | None]:
         request, report = self.reporter.extend_request(gateway_index, request, max_size_bytes)
+        if self.link.clients[gateway_index].is_early:  # A gateway stores the other sections.
+            max_size_bytes = 0
         request = self.link.unanswered.extend_request(request, max_size_bytes)
         return self.device.extend_request(request, max_size_bytes), report
 

@@ -83,6 +83,10 @@ class WakeTiming:
         return (self._clock.get_time_s() if stored_s is None else stored_s) - self._clock.offset_s
 
     @property
+    def has_had_reply(self) -> bool:
+        return self._row.deadline_s is not None
+
+    @property
     def was_unreachable(self) -> bool:
         return self._row.outage_length > 0
 

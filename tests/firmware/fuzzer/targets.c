@@ -48,6 +48,8 @@ static maskvote_client *send_request(maskvote_sensor *sensor, bool needs_session
         maskvote_init_session(&session, sensor->board, &sensor->config, sensor->config.gateways, 0);
         if (needs_session)
             maskvote_open_session(&session, CHALLENGE);
+        else if (draw_below(2))
+            maskvote_start_early_session(&session);
     }
     if (!draw_below(4))
         download.size_bytes = 1000 * draw_below(sizeof download.data / 1000 + 1);

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.reports.replicated_table import ReplicatedTable
 from maskvote.cloud.state.cluster_state import ClusterState
-from maskvote.protocol.report_backhaul import MAX_CLOCK_DIFFERENCE_S
+from maskvote.protocol.report_backhaul import CONTACT_ROW, EARLY_FETCH_CURSOR, MAX_CLOCK_DIFFERENCE_S
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import scan_intact_rows
 
@@ -48,6 +48,8 @@ class ContactTable:
         return self._rows.take(sensors)
 
     def add_contacts(self, contacts: Contacts) -> None:
+        if self.row_type == CONTACT_ROW:
+            contacts = self._resolve_early_fetches(contacts)
         keys, offsets = np.divmod(contacts["sensor"], SENSORS_PER_KEY)
         now_s = self._clock.get_time_s()
         for key in np.unique(keys).tolist():
@@ -55,6 +57,15 @@ class ContactTable:
             chunk[offsets[keys == key]] = contacts[keys == key]
             chunk["contact_s"][chunk["contact_s"] > now_s + MAX_CLOCK_DIFFERENCE_S] = now_s
             self.table.merge_row(key, chunk.tobytes())
+
+    def _resolve_early_fetches(self, contacts: Contacts) -> Contacts:
+        """An early fetch may be a replay, so it must not replace a contact. Its sensor holds no labels."""
+        is_early = contacts["label_cursor"] == EARLY_FETCH_CURSOR
+        if not is_early.any():
+            return contacts
+        kept: Contacts = contacts[~is_early | (self.take_rows(contacts["sensor"])["contact_s"] == 0)]
+        kept["label_cursor"][kept["label_cursor"] == EARLY_FETCH_CURSOR] = 0
+        return kept
 
     def _get_chunk(self, key: int) -> Contacts:
         if (missing_count := (key + 1) * SENSORS_PER_KEY - len(self._rows)) > 0:

@@ -159,7 +159,7 @@ size_t maskvote_build_datagram(maskvote_client *client)
     session->pending_count = MASKVOTE_MIN(session->pending_count + 1, MAX_PENDING_COUNT);
     maskvote_write_integer(&writer, MASKVOTE_COAP_FIRST_BYTE << 8 | MASKVOTE_COAP_POST, 2);
     maskvote_write_integer(&writer, ++session->message_id, 2);
-    if (!session->is_open) {
+    if (!session->is_open && !session->is_early) {
         const uint32_t sensor_index = session->config->sensor_index;
         uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES];
         const bool has_tag = session->is_urgent && maskvote_compute_urgency_tag(session, tag);
@@ -181,6 +181,8 @@ size_t maskvote_build_datagram(maskvote_client *client)
 size_t maskvote_get_reply_limit_bytes(const maskvote_client *client)
 {
     const maskvote_session *session = client->session;
+    if (session->is_early)
+        return MASKVOTE_MAX_EARLY_REPLY_BYTES;
     return session->is_open && client->download ? session->max_datagram_bytes : MASKVOTE_MAX_SHORT_REPLY_BYTES;
 }
 
@@ -323,12 +325,12 @@ maskvote_progress maskvote_handle_datagram(maskvote_client *client, size_t size_
         return MASKVOTE_PROGRESS_IGNORED;
     if (!outer.oscore.data)
         return handle_unprotected_reply(client, &outer);
-    if (!session->is_open || outer.oscore.size_bytes || outer.payload.size_bytes <= MASKVOTE_TAG_SIZE_BYTES)
+    if (outer.payload.size_bytes <= MASKVOTE_TAG_SIZE_BYTES)
         return MASKVOTE_PROGRESS_IGNORED;
 
     uint8_t *plaintext = client->datagram + size_bytes - outer.payload.size_bytes;
     const size_t plaintext_bytes = outer.payload.size_bytes - MASKVOTE_TAG_SIZE_BYTES;
-    if (!maskvote_unprotect_reply(session, session->sequence_number - age, plaintext, plaintext_bytes,
+    if (!maskvote_unprotect_reply(session, session->sequence_number - age, outer.oscore, plaintext, plaintext_bytes,
                                   client->cipher_input))
         return MASKVOTE_PROGRESS_IGNORED;
     client->is_authenticated = true;

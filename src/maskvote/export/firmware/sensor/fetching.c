@@ -51,6 +51,13 @@ static void send_urgent_reports(maskvote_sensor *sensor, uint32_t first)
     }
 }
 
+/* Whether a gateway may serve the fetch early. A report needs a session, and a probe is cheaper. */
+static bool is_first_contact(const maskvote_sensor *sensor, uint32_t slot)
+{
+    return !(sensor->timing.record.deadline_ms || sensor->sessions[slot].is_open || maskvote_has_failed(sensor, slot) ||
+             maskvote_has_backlog(&sensor->reporter, slot));
+}
+
 /* Whether a fetch that finds no budget at that gateway may go to the other one. It must not take the budget that this
  * one awaits, or a share that a restored ledger may have spent. */
 static bool can_divert(maskvote_sensor *sensor, uint32_t slot)
@@ -182,6 +189,8 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
         const maskvote_fetch_request request = build_request(sensor, *slot, is_last_resort, inputs);
         const bool is_resumed = load_download(sensor, *slot);
         const int64_t start_ms = maskvote_get_time_ms(&sensor->timing);
+        if (is_first_contact(sensor, *slot))
+            maskvote_omit_hello(sensor, *slot);
         const maskvote_link_result result = maskvote_run_fetch(sensor, *slot, &request, operation);
         if (result == MASKVOTE_LINK_OVER_BUDGET) {
             maskvote_record_event(sensor->board, "over_budget", sensor->config.gateways[*slot].index, 0);

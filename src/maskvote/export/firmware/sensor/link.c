@@ -88,6 +88,12 @@ static bool record_timeout(maskvote_sensor *sensor, uint32_t slot, bool is_vote,
 
 /* Exchanges */
 
+void maskvote_omit_hello(maskvote_sensor *sensor, uint32_t slot)
+{
+    maskvote_set_datagram_limit(&sensor->sessions[slot], get_limit_bytes(sensor, slot));
+    maskvote_start_early_session(&sensor->sessions[slot]);
+}
+
 /* Exponential backoff with jitter (RFC 7252, 4.2), after the time that the exchange is on the air. `exchange_bytes` is
  * 0 if nothing was sent. */
 static int32_t draw_timeout_ms(const maskvote_sensor *sensor, const maskvote_contact *contact, uint32_t attempt_count,

@@ -30,5 +30,7 @@ static inline uint32_t maskvote_count_optional_attempts(const maskvote_sensor *s
 
 /* Complete the operation that the workspace's client has started. */
 maskvote_link_result maskvote_run_operation(maskvote_sensor *sensor, maskvote_operation operation);
+/* Make that gateway's next fetch an early one, whose keys depend on the current datagram limit. */
+void maskvote_omit_hello(maskvote_sensor *sensor, uint32_t slot);
 
 #endif

@@ -6,6 +6,7 @@
 #include "crypto.h"
 
 #define MASKVOTE_MIN_DATAGRAM_BYTES 64
+#define MASKVOTE_MAX_EARLY_REPLY_BYTES 96
 #define MASKVOTE_URGENCY_TAG_SIZE_BYTES 4
 #define MASKVOTE_SESSION_NONCE_SIZE_BYTES 8
 #define MASKVOTE_ID_CONTEXT_SIZE_BYTES (2 * MASKVOTE_SESSION_NONCE_SIZE_BYTES + 2)
@@ -18,6 +19,7 @@ typedef struct {
     uint32_t upload_offset; /* how much of an unfinished vote the gateway has acknowledged */
     uint16_t message_id;    /* of the last request */
     bool is_open;
+    bool is_early;  /* It is not open, and its keys lack the gateway's nonce. They protect only requests. */
     bool is_urgent; /* Its hello then asks for priority. */
     /* The other fields are private to session.c and client.c. */
     bool is_confirmed, is_specification_accepted, is_reply_limit_accepted;
@@ -38,13 +40,16 @@ bool maskvote_compute_urgency_tag(const maskvote_session *session, uint8_t tag[M
 
 /* Return false, and keep the session, if `challenge` is malformed or of an old generation. */
 bool maskvote_open_session(maskvote_session *session, maskvote_span challenge);
+/* Omit the hello. The reply to the next fetch then has the gateway's nonce, or is a challenge. */
+void maskvote_start_early_session(maskvote_session *session);
 /* Take the next sequence number, and write the OSCORE option and the payload marker. */
 void maskvote_begin_request(maskvote_session *session, maskvote_writer *writer);
 /* Encrypt what `writer` has from `plaintext_offset` on, and append the tag. `scratch` has room for a datagram. */
 void maskvote_protect_request(const maskvote_session *session, maskvote_writer *writer, size_t plaintext_offset,
                               uint8_t *scratch);
-/* Decrypt the reply to the request `sequence_number` in place. The tag follows the `size_bytes` of `data`. */
-bool maskvote_unprotect_reply(maskvote_session *session, uint32_t sequence_number, uint8_t *data, size_t size_bytes,
-                              uint8_t *scratch);
+/* Decrypt the reply to the request `sequence_number` in place. The tag follows the `size_bytes` of `data`. `option` is
+ * the reply's OSCORE option, which opens an early session. A reply that is not authentic changes nothing. */
+bool maskvote_unprotect_reply(maskvote_session *session, uint32_t sequence_number, maskvote_span option, uint8_t *data,
+                              size_t size_bytes, uint8_t *scratch);
 
 #endif

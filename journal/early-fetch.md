@@ -1,0 +1,58 @@
+# A first fetch without a handshake
+
+## Problem
+
+A fleet's first contacts took 5.4 h of the metropolitan scenario's 22.7. The largest gateway has 25,000 sensors, and each needed two exchanges: hello and
+challenge, then a poll. That is 290 bytes on a channel that random access may fill to 15%, and 136 bytes of a downlink with a duty cycle of 10%. The two
+bounds are nearly equal, 0.77 and 0.71 s per sensor, so an option had to cut both.
+
+The challenge does three jobs: it makes the keys fresh, proves that the request is fresh, and proves the sensor's address.
+
+## Options
+
+Bytes are counted, with headers. Only the last option was built.
+
+| Option | Bytes; downlink | Problem |
+|---|---|---|
+| Challenge, as before | 290; 136 | |
+| A fixed first nonce | 180; 82 | After a gateway's restart, a replayed request gets a different reply under the same key and nonce |
+| RFC 8613 B.2, and a third datagram that confirms the session | about 245; 89 | The channel's bound falls by only 15% |
+| B.2, and store nothing until the sensor's next request | 180; 89 | That request comes up to 12 h later. Until then the sensor shows no contact, and a `silent` alarm may start |
+| B.2 only under load | 180; 89 | Small gateways would send a challenge to a request that is 35 bytes larger than a hello |
+| B.2, once per sensor, for a fetch whose only effect is its contact | 180; 89 | A gateway that has lost its disk serves one replay |
+
+[The session's design](session-keys.md) had rejected B.2 because a replayed first fetch is acted on, and because aiocoap refuses it. The hello remains, for stock clients and for
+every later boot, and the rules below deal with the replay.
+
+## Design
+
+- **Keys.** The request uses a context from the sensor's nonce alone, under which no gateway ever encrypts. The reply uses the usual context, with a nonce that the gateway
+  draws for this session. The sensor adopts it only if the reply decrypts.
+- **Replays.** The contact row is the replay window: a gateway that has one sends a challenge. It needs no new stored state.
+- **A lost or old disk.** No gateway can tell, so the fetch may carry nothing that is stored or dated, and the cloud takes its contact only as a sensor's first. Without that rule,
+  a replay would postpone a dead sensor's `silent` alarm, and reset its held release.
+- **Sessions.** An early fetch replaces none, and keeps the current challenge valid. The first draft answered 4.00 if a request did not decrypt under a session that a replay had opened,
+  which would have sent the real sensor to its standby. Such a session now answers with a challenge.
+- **Airtime.** The reply is at most 96 bytes, at a challenge's priority. Recorded fetches could still make a wiped gateway announce broadcast windows for hours, so a gateway with a release
+  serves early fetches only within that release's deadline, which a restart ends.
+
+The price is that the first request's keys rest on the sensor's random generator alone, that a refused early fetch costs about 35 bytes once, and that the battery level of a sensor that is
+served early arrives at its second wake. The C sensor grows by 0.3 kB.
+
+The standby's session still has its challenge. An early fetch there would not refresh the contact, and the cross-check comes after 2.9 longest sleeps, which a schedule of a few hours never reaches.
+
+## Result
+
+`maskvote simulate` of districts with 25,000, 9,000, 4,000 and 2,000 sensors, with the metropolitan scenario's signals, misses and radio, no attack, and 20 rounds of 250 s for 60 sensors. Seed 4001, one run each.
+
+| | Challenge | Early fetch |
+|---|---|---|
+| Planned first contact | 5.4 h | 3.4 h |
+| Hours until 99% hold the release | 9.0 | 7.0 |
+| Radio seconds per sensor up to round 1's end | 0.211 | 0.129 |
+| Radio seconds per sensor, whole run | 1.487 | 1.396 |
+| Suppressed replies | 565 | 7 |
+| Busiest channel | 26% | 27% |
+
+A sensor with labels has a session from its report, but its first reply carries a label page of a challenge's size. The plan therefore keeps the old spacing for those, and for the share
+that round 1 invites. A plan that ignored this had filled 89% of a channel at 200,000 labelled sensors.
