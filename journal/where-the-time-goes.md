@@ -57,6 +57,8 @@ without tracing.
 | The benchmark wraps a few methods before the simulator forks | Chosen. Workers append 18 bytes per frame and 34 per request to files after each step, and the analysis starts once the cluster has ended |
 
 The wrappers depend on private names, so a test runs the command, and compares its results with those of an untraced run.
+In one load test of 32,000 sensors with a district of 25,000 (seed 4001), tracing left hours and radio seconds identical. It took the workers from 107
+to 112 CPU seconds and wrote 9 MB, and the analysis needed 0.2 GB. That district's limit for first contacts was 2.22 h, against the first study's 2.27.
 
 ## What is counted now
 
