@@ -7,7 +7,7 @@ import pytest
 
 from maskvote.cloud.api import event_reads
 from maskvote.cloud.commands import label_import
-from maskvote.cloud.field import monitor
+from maskvote.cloud.field import update_scheduler
 from maskvote.cloud.state import commands
 from maskvote.consensus import reader
 from maskvote.errors import InputError
@@ -22,8 +22,8 @@ known_issue = pytest.mark.xfail(
 
 def test_a_silent_fleet_does_not_delay_a_leak(monkeypatch):
     cluster = AlarmCluster(3, 40)
-    monkeypatch.setattr(monitor, "UPDATES_PER_STEP", 1)
-    monkeypatch.setattr(monitor, "STEP_DELAY_S", 2.0)  # Each sensor stands for 200.
+    monkeypatch.setattr(update_scheduler, "UPDATES_PER_STEP", 1)
+    monkeypatch.setattr(update_scheduler, "STEP_DELAY_S", 2.0)  # Each sensor stands for 200.
     cluster.set_time(4)
     cluster.wait_for(lambda: cluster.list_alarms().silent_count == 40)
     cluster.report_nights(39, "LLL", 4)

@@ -4,7 +4,7 @@ from datetime import date, datetime
 
 import pytest
 
-from maskvote.cloud.field import monitor
+from maskvote.cloud.field import update_scheduler
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import DAY_S, HOUR_S, NIGHT_END_HOUR, load_calendar, parse_time_zone
@@ -75,8 +75,8 @@ def test_a_backlog_of_quiet_sensors_delays_no_alarm(monkeypatch):
     cluster = AlarmCluster(3, 12)
     for sensor in range(12):
         cluster.report_nights(sensor, "Q" if sensor else "LL", -1)
-    monkeypatch.setattr(monitor, "UPDATES_PER_STEP", 1)
-    monkeypatch.setattr(monitor, "STEP_DELAY_S", 9)
+    monkeypatch.setattr(update_scheduler, "UPDATES_PER_STEP", 1)
+    monkeypatch.setattr(update_scheduler, "STEP_DELAY_S", 9)
     for sensor in reversed(range(12)):
         cluster.report_nights(sensor, "Q" if sensor else "L")
     cluster.scheduler.run_for(9)

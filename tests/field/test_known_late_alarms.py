@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from maskvote.cloud.api import webhook_delivery
-from maskvote.cloud.reports import record_store
 from maskvote.cloud.state import commands
 from maskvote.field import background
 from maskvote.field.night_calendar import DAY_S
@@ -41,35 +40,6 @@ def test_a_gateway_that_restarts_in_an_outage_merges_no_nights(is_restarted_twic
     cluster.wait_for_numbers(range(4))
     cluster.scheduler.run_for(10)
     assert [date.time_s for date in date_batches(cluster, 0)] == pytest.approx(times_s, abs=120)
-
-
-@pytest.mark.parametrize("max_fact_count", [1024, 0])
-def test_a_new_leak_overtakes_quiet_reports_for_large_records(monkeypatch, max_fact_count):
-    """With `max_fact_count` 0 every record is large, as with five stamped clips a night."""
-    cluster = AlarmCluster(3, 12)
-    for sensor in range(12):
-        cluster.report_nights(sensor, "Q", -3)
-    monkeypatch.setattr(record_store, "MAX_SMALL_FACT_COUNT", max_fact_count)
-    monkeypatch.setattr(record_store, "LARGE_RECORD_SHARE", 0.15 / 1000)  # Each sensor stands for 1,000.
-    for sensor in range(1, 12):
-        cluster.report_nights(sensor, "Q")
-    cluster.report_nights(0, "LLL")
-    cluster.scheduler.run_for(7)
-    assert cluster.list_history() == ["1 leak"]
-
-
-@known_issue
-def test_an_idle_node_merges_quiet_reports_for_large_records_promptly(monkeypatch):
-    cluster = AlarmCluster(3, 12)
-    for sensor in range(12):
-        cluster.report_nights(sensor, "Q", -3)
-    previous_nights = cluster.take_snapshot().summaries["night"].copy()
-    monkeypatch.setattr(record_store, "MAX_SMALL_FACT_COUNT", 0)
-    monkeypatch.setattr(record_store, "LARGE_RECORD_SHARE", 0.15 / 1000)  # Each sensor stands for 1,000.
-    for sensor in range(12):
-        cluster.report_nights(sensor, "Q")
-    cluster.scheduler.run_for(7)
-    assert (cluster.take_snapshot().summaries["night"] > previous_nights).all()
 
 
 @pytest.mark.parametrize("wrong_label_count", [0, 3, pytest.param(30, marks=known_issue)])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud.field import monitor, update_priorities
+from maskvote.cloud.field import update_priorities, update_scheduler
 from tests.field.alarm_harness import AlarmCluster
 
 SENSOR_COUNT, STEP_DELAY_S = 12, 5.0
@@ -14,8 +14,8 @@ def cluster(monkeypatch):
     """All sensors are queued, and need a minute."""
     cluster = AlarmCluster(sensor_count=SENSOR_COUNT)
     cluster.report_nights(LAST_SENSOR, "Q", last_day=-3)
-    monkeypatch.setattr(monitor, "UPDATES_PER_STEP", 1)
-    monkeypatch.setattr(monitor, "STEP_DELAY_S", STEP_DELAY_S)
+    monkeypatch.setattr(update_scheduler, "UPDATES_PER_STEP", 1)
+    monkeypatch.setattr(update_scheduler, "STEP_DELAY_S", STEP_DELAY_S)
     for cloud in cluster.clouds:
         for sensor in range(SENSOR_COUNT):
             cloud.node.field.monitor._queue_sensor(sensor)

@@ -57,6 +57,11 @@ class Worker(Protocol):
         """
 
 
+class StoppableWorker(Worker, Protocol):
+    def stop_process(self) -> None:
+        """Free the worker's memory after the submitted jobs."""
+
+
 class InlineWorker:
     """A Worker that computes in a timer of `clock`, `delay_s` after the submission: for simulated hosts."""
 
@@ -81,6 +86,9 @@ class InlineWorker:
                 on_result(result)
 
         return self._clock.call_later(self.delay_s, run_job)
+
+    def stop_process(self) -> None:
+        """It has none."""
 
 
 class StateMachine(Protocol):
@@ -124,6 +132,8 @@ class Host:
         self.schedule_clock = schedule_clock
         self.duration_clock = duration_clock or clock
         self.worker: Worker = worker or InlineWorker(clock)
+        # For backlogs, so that they delay no job of `worker`
+        self.background_workers: Sequence[StoppableWorker] = [InlineWorker(clock)]
         self.get_random_bytes = get_random_bytes
         self.scrub_interval_s = SCRUB_INTERVAL_S
         self.counters: defaultdict[str, int] = defaultdict(int)  # Counter's `+=` takes twice as long.

@@ -22,11 +22,14 @@ from maskvote.runtime.counters import list_counter_names
 from maskvote.runtime.host import Callback, Clock, Host, Observer, StateMachine, Timer
 from maskvote.runtime.links import Links
 from maskvote.runtime.logs import log_event
+from maskvote.runtime.process_pool import count_usable_cores
 from maskvote.runtime.store import SqliteStore
 from maskvote.runtime.worker import ProcessWorker
 
 # A cloud node writes rows of megabytes, and a gateway rows of a few hundred bytes.
 PAGE_SIZES_BYTES = {"cloud": 32768, "gateway": 4096}
+# Four analyze records of 91 nights about as fast as the event loop merges their reports.
+MAX_BACKGROUND_WORKER_COUNT = 4
 
 NodeT = TypeVar("NodeT", bound=StateMachine)
 
@@ -88,6 +91,8 @@ def run_node(
             duration_clock=hooks.schedule_clock or clock,
             worker=ProcessWorker(),
         )
+        worker_count = min(count_usable_cores(), MAX_BACKGROUND_WORKER_COUNT)
+        host.background_workers = [ProcessWorker() for _ in range(worker_count)]
         host.counters.update(dict.fromkeys(list_counter_names(role), 0))
         node = create_node(host)
         await links.start(host, node)

@@ -10,10 +10,11 @@ from msgspec.structs import replace
 from maskvote.aggregation.rule import DistrictVotes
 from maskvote.cloud import node as cloud_node
 from maskvote.cloud.commands import apply as commands_apply
+from maskvote.cloud.field import record_analysis
 from maskvote.cloud.reports.anti_entropy import AntiEntropy
 from maskvote.cloud.reports.catch_up import CatchUp
 from maskvote.cloud.reports.label_pages import PageDistributor
-from maskvote.cloud.reports.service import ReportService
+from maskvote.cloud.reports.records import Record
 from maskvote.cloud.rounds import collection
 from maskvote.cloud.rounds import proposer as cloud_proposer
 from maskvote.cloud.rounds.coordinator import Coordinator
@@ -282,7 +283,7 @@ def complete_copy_without_peers(monkeypatch):
 
 
 def remove_alarm_derivation(monkeypatch):
-    monkeypatch.setattr(ReportService, "read_journals", lambda *_, **__: [])
+    monkeypatch.setattr(record_analysis, "Record", lambda _: Record())
 
 
 def remove_release_computation(monkeypatch):

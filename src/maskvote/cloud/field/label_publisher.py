@@ -4,12 +4,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from maskvote.cloud.field.sensor_nights import DatedJournal
+from maskvote.cloud.field.record_analysis import UnsignedPages
 from maskvote.cloud.reports.label_pages import PageDistributor
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.label_pages import (
-    LabelPage,
-    compute_batch_checksum,
     encode_label_page,
     get_signed_page_content,
 )
@@ -45,19 +43,18 @@ class LabelPublisher:
             self._cursors = np.pad(self._cursors, (0, missing_count), constant_values=UNPUBLISHED)
         return self._cursors[: self._state.fleet.sensor_count]
 
-    def publish_pages(self, sensor: int, journal: DatedJournal | None, pages: list[LabelPage]) -> None:
+    def publish_pages(self, sensor: int, cursor: int, unsigned: UnsignedPages | None) -> None:
+        """`cursor` is that of the last page, or 0."""
         assert self._key_generation is not None
-        self.get_cursors()[sensor] = pages[-1].cursor if pages else 0
-        if journal is None:
+        self.get_cursors()[sensor] = cursor
+        if unsigned is None:
             return
-        credentials, encoded = self._credentials, []
-        batches = {stored.number: stored.batch for stored, _ in journal.batches}
-        for unsigned in pages:
-            page = replace(unsigned, log_index=self._state.log.commit_index, cloud_index=credentials.index)
-            checksum = compute_batch_checksum(batches[page.checked_number])
+        credentials, journal_id, encoded = self._credentials, unsigned.journal_id, []
+        for page in unsigned.pages:
+            page = replace(page, log_index=self._state.log.commit_index, cloud_index=credentials.index)
             content = get_signed_page_content(
-                credentials.anchor.cluster_id, sensor, journal.journal_id, checksum, page
+                credentials.anchor.cluster_id, sensor, journal_id, unsigned.checksum, page
             )
             page = replace(page, signature=credentials.signing_key.sign(content))
             encoded.append((page.cursor, encode_label_page(page)))
-        self._distributor.set_pages(sensor, SensorPages(journal.journal_id, self._key_generation, encoded))
+        self._distributor.set_pages(sensor, SensorPages(journal_id, self._key_generation, encoded))

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.field.batch_labels import find_batch_labels
-from maskvote.cloud.field.derivation import EVALUATION_WINDOW_S
+from maskvote.cloud.field.record_analysis import EVALUATION_WINDOW_S
 from maskvote.cloud.field.sensor_nights import DatedJournal, group_scored_batches
 from maskvote.cloud.reports.records import StoredBatch
 from maskvote.field.labels import resolve_labels

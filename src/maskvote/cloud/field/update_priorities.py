@@ -1,10 +1,12 @@
-"""Decides which of the monitor's queued sensors go ahead of the others (journal/report-backlog.md).
+"""The sensors that await their derivation, and which of them go first (journal/report-backlog.md).
 
-After an outage or a restore the whole fleet is queued, which takes hours at full size.
+After an outage or a restore the whole fleet is queued.
 """
 
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
+from enum import IntEnum
+from itertools import filterfalse
 
 from maskvote.protocol.report_backhaul import MAX_LIGHT_WEIGHT
 from maskvote.runtime.host import Clock
@@ -14,21 +16,54 @@ COUNT_INTERVAL_S = 3600.0  # in which a sensor's reports go first up to MAX_LIGH
 SensorQueue = OrderedDict[int, None]
 
 
-class UpdatePriorities:
-    """New suspect reports go first. Older ones, labelled sensors and all others then take turns.
+class QueueKind(IntEnum):
+    URGENT = 0  # Its alarm may change.
+    ROUTINE = 1
+    # A large record from one of those. Only this queue is awaited: tampered sensors can fill the next two.
+    LARGE_REQUIRED = 2
+    # A large record that has changed, or any with deferred reports
+    LARGE_SUSPECT = 3
+    LARGE_QUIET = 4
 
-    Invariant: the owner adds only sensors that it has queued, and removes each one that it updates.
+
+SMALL_KINDS = QueueKind.URGENT, QueueKind.ROUTINE
+LARGE_KINDS = QueueKind.LARGE_REQUIRED, QueueKind.LARGE_SUSPECT, QueueKind.LARGE_QUIET
+
+
+class UpdateQueues:
+    """Of the small records, those with new suspect reports go first. Older suspects, labelled sensors and all
+    others then take turns. So do the queues of large records, so that none can starve another.
+
+    Invariant: a sensor with a priority is also in a queue of SMALL_KINDS.
     """
 
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
+        self._queues = [SensorQueue() for _ in QueueKind]
         self._new, self._suspect, self._labelled = SensorQueue(), SensorQueue(), SensorQueue()
         self._new_weights: Counter[int] = Counter()  # by sensor, in this interval
-        self._interval_end_s, self._turn = 0.0, 0
+        self._interval_end_s, self._small_turn, self._large_turn = 0.0, 0, 0
 
     @property
     def has_new_reports(self) -> bool:
         return bool(self._new)
+
+    def count_sensors(self, *kinds: QueueKind) -> int:
+        return sum([len(self._queues[kind]) for kind in kinds])
+
+    def has_sensor(self, sensor: int, *kinds: QueueKind) -> bool:
+        return any(sensor in self._queues[kind] for kind in kinds)
+
+    def exclude_sensors(self, sensors: Iterable[int], *kinds: QueueKind) -> Iterable[int]:
+        """Return those of `sensors` that are in none of these queues."""
+        for kind in kinds:
+            sensors = filterfalse(self._queues[kind].__contains__, sensors)
+        return sensors
+
+    def add_sensors(self, kind: QueueKind, sensors: Iterable[int]) -> None:
+        """A sensor that the queue has keeps its position."""
+        queue = self._queues[kind]
+        queue.update(dict.fromkeys(filterfalse(queue.__contains__, sensors)))  # A lookup is far cheaper.
 
     def add_suspect_sensor(self, sensor: int, new_weight: int) -> None:
         """`new_weight` is that of MergedReports. A sensor with much of it floods, and gets no priority."""
@@ -44,12 +79,27 @@ class UpdatePriorities:
     def add_labelled_sensors(self, sensors: Iterable[int]) -> None:
         self._labelled |= dict.fromkeys(sensors)
 
-    def select_sensor(self, others: SensorQueue) -> int:
-        """Return the next sensor to update. `others` is the owner's first queue that is not empty."""
+    def take_small_record(self) -> tuple[int, QueueKind]:
+        """Remove the next sensor from the queues of SMALL_KINDS, and return it with its first kind."""
+        urgent = self._queues[QueueKind.URGENT]
+        others = urgent or self._queues[QueueKind.ROUTINE]
         queues = [queue for queue in (self._suspect, self._labelled, others) if queue]
-        self._turn += 1
-        return next(iter(self._new or queues[self._turn % len(queues)]))
+        self._small_turn += 1
+        sensor = next(iter(self._new or queues[self._small_turn % len(queues)]))
+        kind = QueueKind.URGENT if sensor in urgent else QueueKind.ROUTINE
+        self.remove_sensor(sensor, *SMALL_KINDS)
+        return sensor, kind
 
-    def remove_sensor(self, sensor: int) -> None:
-        for queue in (self._new, self._suspect, self._labelled):
+    def select_large_record(self) -> tuple[int, QueueKind]:
+        """Return the next sensor of the queues of LARGE_KINDS, and the first of its kinds."""
+        queues = [self._queues[kind] for kind in LARGE_KINDS if self._queues[kind]]
+        self._large_turn += 1
+        sensor = next(iter(queues[self._large_turn % len(queues)]))
+        return sensor, next(kind for kind in LARGE_KINDS if sensor in self._queues[kind])
+
+    def remove_sensor(self, sensor: int, *kinds: QueueKind) -> None:
+        """`kinds` has all of SMALL_KINDS, or none."""
+        for kind in kinds:
+            self._queues[kind].pop(sensor, None)
+        for queue in (self._new, self._suspect, self._labelled) if QueueKind.URGENT in kinds else ():
             queue.pop(sensor, None)

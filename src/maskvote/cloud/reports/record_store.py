@@ -5,8 +5,6 @@ follows, so all of a sensor's deferred reports are merged at once. Costs are est
 keeps the deterministic simulation repeatable.
 """
 
-import heapq
-from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -34,10 +32,9 @@ from maskvote.runtime.store import MAX_KEY, scan_intact_rows
 DEFERRED_TABLE = "deferred_reports"
 SECONDS_PER_FACT, BASE_FACT_COUNT = 25e-6, 40  # of one merge and its derivation
 # A record of 91 nights has about 400 facts, or 1,911 if each of seven clips a night has its own report.
-# All larger ones together get LARGE_RECORD_SHARE of the time, and those with a suspect batch as much again,
-# so that a new leak does not wait for a fleet's quiet nights.
+# The reports for a larger one are always deferred, until the derivation has time for that sensor.
 MAX_SMALL_FACT_COUNT = 2048
-SENSOR_SHARE, LARGE_RECORD_SHARE = 0.02, 0.15
+SENSOR_SHARE = 0.02
 BURST_S = 10.0  # A sensor with a small record may use its share of this time in advance.
 # At PAUSE_WEIGHT, the gateways leave a sensor's reports with the sensor. MAX_WEIGHT forces the merge, since
 # they may hold more already, or lie; the reports' own size then exceeds that of any record.
@@ -45,7 +42,6 @@ PAUSE_WEIGHT, MAX_WEIGHT = 4096, 8192
 RETRY_DELAY_S = 600.0  # after a merge that has raised an exception
 MAX_NEW_AGE_S = 600  # of a report at its arrival, by its gateway
 LOADED_KEY_COUNT = 1024
-TIMER_TOLERANCE_S = 0.001  # by which a timer may fire early
 
 _Report = tuple[AdmittedReport, Report | None]  # The second saves decoding the first again.
 
@@ -69,17 +65,14 @@ class _DeferredRow(msgspec.Struct, frozen=True, array_like=True):
 _decode_row = msgspec.msgpack.Decoder(_DeferredRow).decode
 
 
-@dataclass
+@dataclass(slots=True)
 class _Backlog:
+    """It is due, unless `timer` awaits the sensor's share."""
+
     weight: int = 0
     gateways: set[int] = field(default_factory=set)
     is_suspect: bool = False
-
-
-@dataclass
-class _LargeRecordQueue:
-    sensors: OrderedDict[int, None] = field(default_factory=OrderedDict)
-    next_merge_s: float = 0.0
+    timer: Timer | None = None
 
 
 class RecordTable(ReplicatedTable):
@@ -96,13 +89,21 @@ class RecordTable(ReplicatedTable):
         self.on_loss: Callable[[int], object] = lambda sensor: None
         self.on_conflict: Callable[[int, bytes], object] = lambda sensor, journal_id: None
         self.on_reports: Callable[[int, MergedReports], object] = lambda sensor, merged: None
+        self._on_due: Callable[[int, bool], object] = lambda sensor, is_suspect: None
+        self.large_sensors: set[int] = set()  # whose records exceed MAX_SMALL_FACT_COUNT
         self._backlogs: dict[int, _Backlog] = {}  # by sensor
-        # A sensor with a backlog is in one of these: a heap by time, or due and awaiting LARGE_RECORD_SHARE.
-        self._due_times: list[tuple[float, int]] = []
-        self._quiet_queue, self._suspect_queue = _LargeRecordQueue(), _LargeRecordQueue()
         self._repaid_times_s: dict[int, float] = {}  # by sensor: when its share has covered its merges
-        self._timer: Timer | None = None
         self._load_backlogs(sensor_count)
+
+    def watch_due_backlogs(self, on_due: Callable[[int, bool], object]) -> None:
+        """`on_due(sensor, is_suspect)` asks for a later `merge_due_backlog`. Call it before any report."""
+        self._on_due = on_due
+        for sensor, backlog in self._backlogs.items():
+            on_due(sensor, backlog.is_suspect)
+
+    def merge_due_backlog(self, sensor: int) -> None:
+        if sensor in self._backlogs and self._backlogs[sensor].timer is None:
+            self._merge_backlog(sensor)
 
     def is_paused(self, sensor: int) -> bool:
         return sensor in self._backlogs and self._backlogs[sensor].weight >= PAUSE_WEIGHT
@@ -120,16 +121,15 @@ class RecordTable(ReplicatedTable):
             is_due = is_small and self._repaid_times_s.get(sensor, 0.0) < now_s + BURST_S
             if is_due and (fact_count := self._merge_reports(sensor, held, reports)) is not None:
                 return weight + fact_count
-            self._queue_sensor(sensor, _Backlog())
         deferred = self._read_deferred_reports(sensor) + [admitted for admitted, _ in reports]
-        backlog = self._backlogs[sensor]
+        if (backlog := self._backlogs.get(sensor)) is None:
+            backlog = self._backlogs[sensor] = _Backlog()
+            self._await_share(sensor)
         backlog.weight += weight
         backlog.gateways.add(gateway)
         backlog.is_suspect |= any(is_suspect(batch) for _, report in reports for batch in report.batches)
-        if backlog.is_suspect and sensor in self._quiet_queue.sensors:
-            del self._quiet_queue.sensors[sensor]
-            self._suspect_queue.sensors[sensor] = None
-            self._schedule_step()
+        if backlog.timer is None:
+            self._on_due(sensor, backlog.is_suspect)
         encoded = msgspec.Raw(msgspec.msgpack.encode(deferred))
         row = _DeferredRow(backlog.weight, backlog.gateways, encoded, backlog.is_suspect)
         self._host.store.put(DEFERRED_TABLE, sensor, msgspec.msgpack.encode(row))
@@ -191,25 +191,32 @@ class RecordTable(ReplicatedTable):
         return fact_count
 
     def _merge_backlog(self, sensor: int) -> int:
-        """The sensor keeps its position in the queues, so that it is in them at most once."""
+        """Return the number of facts that this has handled. A failed backlog is due again later."""
         held, deferred = self.get_row(sensor), self._read_deferred_reports(sensor)
         fact_count = self._merge_reports(sensor, held, [(item, None) for item in deferred]) if deferred else 0
         if fact_count is not None:
             self._delete_deferred_reports(sensor)
+        elif sensor in self._backlogs:
+            self._await_share(sensor)
         return fact_count or 0
 
-    def _finish_backlog(self, sensor: int) -> int:
-        """Merge it, or queue it again if that fails. The sensor has left the queues."""
-        fact_count = self._merge_backlog(sensor)
-        if (backlog := self._backlogs.pop(sensor)).weight:
-            self._queue_sensor(sensor, backlog)
-        return fact_count
+    def _await_share(self, sensor: int) -> None:
+        backlog = self._backlogs[sensor]
+
+        def mark_due() -> None:
+            backlog.timer = None
+            self._on_due(sensor, backlog.is_suspect)
+
+        if backlog.timer is not None:
+            backlog.timer.cancel()
+        delay_s = self._repaid_times_s.get(sensor, 0.0) - self._host.clock.get_time_s()
+        backlog.timer = self._host.background.call_later(delay_s, mark_due) if delay_s > 0 else None
 
     def _delete_deferred_reports(self, sensor: int) -> None:
         self._host.store.delete(DEFERRED_TABLE, sensor, sensor + 1)
         self._host.call_after_sync(lambda: None)
-        if sensor in self._backlogs:
-            self._backlogs[sensor] = _Backlog()
+        if (backlog := self._backlogs.pop(sensor, None)) is not None and backlog.timer is not None:
+            backlog.timer.cancel()
 
     def _read_deferred_reports(self, sensor: int) -> list[AdmittedReport]:
         try:
@@ -229,33 +236,11 @@ class RecordTable(ReplicatedTable):
         for start, stop in pairwise([*starts, MAX_KEY]):
             for sensor, value in scan_intact_rows(self._host.store, DEFERRED_TABLE, start, stop)[0]:
                 row = _decode_row(value)
-                self._queue_sensor(sensor, _Backlog(row.weight, row.gateways, row.is_suspect))
+                self._backlogs[sensor] = _Backlog(row.weight, row.gateways, row.is_suspect)
 
-    def _queue_sensor(self, sensor: int, backlog: _Backlog) -> None:
-        self._backlogs[sensor] = backlog
-        heapq.heappush(self._due_times, (self._repaid_times_s.get(sensor, 0.0), sensor))
-        self._schedule_step()
-
-    def _schedule_step(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        times_s = [time_s for time_s, _ in self._due_times[:1]]
-        times_s += [queue.next_merge_s for queue in (self._suspect_queue, self._quiet_queue) if queue.sensors]
-        delay_s = max(0.0, min(times_s, default=0.0) - self._host.clock.get_time_s())
-        self._timer = self._host.background.call_later(delay_s, self._run_step) if times_s else None
-
-    def _run_step(self) -> None:
-        """Merge at most one backlog."""
-        now_s = self._host.clock.get_time_s() + TIMER_TOLERANCE_S
-        queues = self._suspect_queue, self._quiet_queue
-        if queue := next((queue for queue in queues if queue.sensors and now_s >= queue.next_merge_s), None):
-            fact_count = self._finish_backlog(queue.sensors.popitem(last=False)[0])
-            queue.next_merge_s = now_s + fact_count * SECONDS_PER_FACT / LARGE_RECORD_SHARE
-        elif self._due_times and now_s >= self._due_times[0][0]:
-            _, sensor = heapq.heappop(self._due_times)
-            if count_facts(self.get_row(sensor)) + self._backlogs[sensor].weight > MAX_SMALL_FACT_COUNT:
-                queue = self._suspect_queue if self._backlogs[sensor].is_suspect else self._quiet_queue
-                queue.sensors[sensor] = None
-            else:
-                self._finish_backlog(sensor)
-        self._schedule_step()
+    def _set_digest(self, key: int, value: bytes) -> None:
+        super()._set_digest(key, value)
+        if count_facts(value) > MAX_SMALL_FACT_COUNT:
+            self.large_sensors.add(key)
+        else:
+            self.large_sensors.discard(key)

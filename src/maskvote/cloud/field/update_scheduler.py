@@ -1,0 +1,177 @@
+"""Derives the queued sensors in short steps: a few on the event loop, and a backlog in worker processes.
+
+Large records are always analyzed by a worker, and only that turn merges their deferred reports. They use all
+idle workers, and one job beside a backlog of small records or an operator's request
+(journal/report-shares.md).
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from itertools import filterfalse
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.field.analysis_pool import AnalysisPool, AnalysisTask
+from maskvote.cloud.field.derivation import SensorDeriver
+from maskvote.cloud.field.update_priorities import LARGE_KINDS, SMALL_KINDS, QueueKind, UpdateQueues
+from maskvote.cloud.reports.record_codec import count_facts
+from maskvote.cloud.reports.record_store import BASE_FACT_COUNT
+from maskvote.cloud.reports.service import ReportService
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.runtime.host import Host
+
+STEP_DELAY_S = 0.001
+UPDATES_PER_STEP, BATCHES_PER_STEP = 32, 256  # Each step takes 10 to 20 ms.
+MAX_INLINE_SENSOR_COUNT = 256  # Fewer small records are derived about as soon as a process starts.
+FACTS_PER_JOB = 8192  # 20 records of 91 nights, or 190 first reports: 50 to 100 ms
+BACKLOG_SENSOR_COUNT = 1000
+# Beside a busy event loop, each turn of a request waits for a step, and its thread 5 ms for the GIL after
+# each NumPy call. A command makes several requests, so the slowdown outlasts one by REQUEST_GAP_S.
+REQUEST_GAP_S, SLOW_STEP_DELAY_S = 0.3, 0.25
+
+
+class UpdateScheduler:
+    """Call `schedule_step` after adding to `queues`. `on_step(sensors)` follows the update of those."""
+
+    def __init__(
+        self,
+        host: Host,
+        state: ClusterState,
+        reports: ReportService,
+        deriver: SensorDeriver,
+        on_step: Callable[[NDArray[np.intp]], object],
+    ) -> None:
+        self._host, self._state, self._reports, self._deriver = host, state, reports, deriver
+        self.queues, self._on_step = UpdateQueues(host.clock), on_step
+        self._pool = AnalysisPool(host, self.schedule_step)
+        self._request_count, self._slow_end_s = 0, 0.0
+        self._is_scheduled = False
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether the queued sensors take longer than a read would wait."""
+        return self.count_sensors(*SMALL_KINDS, QueueKind.LARGE_REQUIRED) > BACKLOG_SENSOR_COUNT
+
+    def count_sensors(self, *kinds: QueueKind) -> int:
+        """Return how many are in these queues, or have left one for a worker."""
+        return self.queues.count_sensors(*kinds) + sum(self._pool.task_counts[kind] for kind in kinds)
+
+    def exclude_pending_sensors(self, sensors: list[int]) -> list[int]:
+        """Return those of `sensors` that are neither with a worker nor in a queue of large records."""
+        unsubmitted = filterfalse(self._pool.sensors.__contains__, sensors)
+        return list(self.queues.exclude_sensors(unsubmitted, *LARGE_KINDS))
+
+    @contextmanager
+    def slow_routine_updates(self) -> Iterator[None]:
+        """Enclose the handling of an operator's request in it."""
+        self._request_count += 1
+        try:
+            yield
+        finally:
+            self._request_count -= 1
+            self._slow_end_s = self._host.clock.get_time_s() + REQUEST_GAP_S
+
+    def schedule_step(self) -> None:
+        """Without a step, a worker's result calls it again."""
+        if self._is_scheduled or not self._reports.is_synchronized:
+            return
+        can_submit = self._pool.has_capacity and (self._is_pooling() or self._is_large_turn())
+        if can_submit or self._pool.has_results or self._has_inline_work():
+            is_urgent = self.count_sensors(QueueKind.URGENT) or self.queues.has_new_reports
+            is_slow = self._is_serving() and self.has_backlog and not is_urgent
+            self._is_scheduled = True
+            self._host.background.call_later(STEP_DELAY_S + is_slow * SLOW_STEP_DELAY_S, self._run_step)
+
+    def _is_serving(self) -> bool:
+        return self._request_count > 0 or self._host.clock.get_time_s() < self._slow_end_s
+
+    def _is_pooling(self) -> bool:
+        return self.queues.count_sensors(*SMALL_KINDS) > MAX_INLINE_SENSOR_COUNT
+
+    def _has_inline_work(self) -> bool:
+        return self.queues.has_new_reports or 0 < self.queues.count_sensors(*SMALL_KINDS) <= (
+            MAX_INLINE_SENSOR_COUNT
+        )
+
+    def _is_large_turn(self) -> bool:
+        has_large_job = any(self._pool.task_counts[kind] for kind in LARGE_KINDS)
+        must_yield = has_large_job and (self._is_pooling() or self._is_serving())
+        return bool(self.queues.count_sensors(*LARGE_KINDS)) and not must_yield
+
+    def _run_step(self) -> None:
+        if not self._reports.is_synchronized:  # After a pause, it may lack the peers' checkpoints.
+            self._is_scheduled = False
+            return
+        sensors = self._update_sensors()
+        if self._pool.has_capacity and self._is_large_turn():
+            self._submit_large_record()
+        elif self._pool.has_capacity and self._is_pooling():
+            self._submit_small_records()
+        self._is_scheduled = False
+        self._on_step(np.array(sensors, np.intp))
+        self.schedule_step()
+
+    def _update_sensors(self) -> list[int]:
+        """New suspect reports precede the workers' results, and never wait for a worker."""
+        sensors, batch_count = list[int](), 0
+        for _ in range(UPDATES_PER_STEP):
+            if self._pool.has_results and not self.queues.has_new_reports:
+                task: AnalysisTask | None = (result := self._pool.take_result())
+                sensor = result.sensor
+            elif not self._has_inline_work():
+                break
+            elif (entry := self._take_small_record()) is None:
+                continue
+            else:
+                sensor, task = entry[0], None
+            if sensor < self._state.fleet.sensor_count:
+                with self._host.row_errors.isolate_sensor("alarms", sensor):
+                    batch_count += self._update_sensor(sensor, task)
+                sensors.append(sensor)
+            if batch_count >= BATCHES_PER_STEP:
+                break
+        return sensors
+
+    def _update_sensor(self, sensor: int, task: AnalysisTask | None) -> int:
+        """Return the number of batches that the event loop has analyzed, which determines the cost."""
+        analysis = None if task is None else task.analysis
+        if task is not None and not self._deriver.is_task_current(task):
+            if sensor in self._reports.records.large_sensors:
+                self.queues.add_sensors(max(QueueKind.LARGE_REQUIRED, task.kind), [sensor])
+                return 0
+            analysis = None
+        try:
+            batch_count = self._deriver.update_sensor(sensor, analysis)
+        finally:  # Its own events have queued it again.
+            self.queues.remove_sensor(sensor, *SMALL_KINDS, QueueKind.LARGE_REQUIRED)
+        return batch_count if analysis is None else 0
+
+    def _take_small_record(self) -> tuple[int, QueueKind] | None:
+        """Return None if the next sensor is not in the open round, or has moved to LARGE_REQUIRED."""
+        sensor, kind = self.queues.take_small_record()
+        if sensor in self._reports.records.large_sensors:
+            self.queues.add_sensors(QueueKind.LARGE_REQUIRED, [sensor])
+            return None
+        return (sensor, kind) if sensor < self._state.fleet.sensor_count else None
+
+    def _submit_small_records(self) -> None:
+        tasks, fact_count, time_s = list[AnalysisTask](), 0, self._reports.clock.get_time_s()
+        while fact_count < FACTS_PER_JOB and self.queues.count_sensors(*SMALL_KINDS):
+            fact_count += BASE_FACT_COUNT
+            if (entry := self._take_small_record()) is not None:
+                with self._host.row_errors.isolate_sensor("alarms", entry[0]):
+                    tasks.append(self._deriver.create_task(*entry, time_s))
+                    fact_count += count_facts(tasks[-1].inputs.record)
+        if tasks:
+            self._pool.submit_tasks(tasks)
+
+    def _submit_large_record(self) -> None:
+        """A small record is here only for its deferred reports, and their merge queues it like any other."""
+        (sensor, kind), records = self.queues.select_large_record(), self._reports.records
+        records.merge_due_backlog(sensor)
+        self.queues.remove_sensor(sensor, *LARGE_KINDS)
+        if sensor in records.large_sensors and sensor < self._state.fleet.sensor_count:
+            with self._host.row_errors.isolate_sensor("alarms", sensor):
+                task = self._deriver.create_task(sensor, kind, self._reports.clock.get_time_s())
+                self._pool.submit_tasks([task])
