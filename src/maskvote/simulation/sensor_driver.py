@@ -210,8 +210,17 @@ class SensorDriver:
         publication, state = self._observed.version.publication, await self._fetch_learning_state()
         if self._adversary.needs_state and state is None:
             return {}
+        features = {index: clips for part in parts for index, clips in part.site_features.items()}
         attack = craft_round_attack(
-            self._adversary, round_number, settings, publication, plan.fleet, indexes, expected, state
+            self._adversary,
+            round_number,
+            settings,
+            publication,
+            plan.fleet,
+            indexes,
+            expected,
+            state,
+            features,
         )
         liars = [
             self._cluster.gateways[district]

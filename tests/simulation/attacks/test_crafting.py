@@ -12,6 +12,7 @@ from maskvote.aggregation.rule_state import decode_rule_state, encode_rule_state
 from maskvote.model.mask import get_kept_shares
 from maskvote.model.network import compute_scores
 from maskvote.model.settings import create_settings
+from maskvote.simulation import fleet_data
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.evasions import EVASIONS
 from maskvote.simulation.attacks.kinds import KINDS
@@ -201,3 +202,19 @@ def test_scenario_files_are_valid_and_cover_every_kind_and_evasion():
 def test_invalid_attack_names_the_field_and_value(keys, message):
     with pytest.raises(ValueError, match=message):
         validate_attack(Attack(**keys))
+
+
+def test_given_site_features_give_the_same_attack_without_generating_clips(monkeypatch):
+    _, settings, state, honest = load_round()
+    monkeypatch.setattr(fleet_data, "MAX_RESIDENT_SENSOR_COUNT", 10)
+    sizes = {"train_clips_per_sensor": 12, "test_clips_per_sensor": 1, "trusted_clip_count": 8}
+    fleet = generate_fleet_data(DEFAULT_FAMILY, 3, SIZES, unlabelled_share=0.5, **sizes)
+    scenario = Scenario(fleet=FleetTable(district_sizes=SIZES), attacks=(Attack(kind="flip_pooled"),))
+    arguments = (create_adversary(scenario, fleet), 1, settings, state.publication, fleet, INDEXES, honest)
+    expected = craft_round_attack(*arguments)
+    features = {
+        index: fleet.unlabelled[index] if fleet.unlabelled_counts[index] else fleet.train[index].features
+        for index in expected.sensor_indexes.tolist()
+    }
+    monkeypatch.setattr(fleet_data, "generate_waveforms", None)
+    assert np.array_equal(craft_round_attack(*arguments, site_features=features).expected, expected.expected)

@@ -1,5 +1,6 @@
 """Turns one round's honest expected votes into the attackers' votes and the lying gateways' forgeries."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -91,9 +92,10 @@ def craft_round_attack(
     online_indexes: NDArray[np.int64],
     honest_expected: Votes,
     state: LearningState | None = None,
+    site_features: Mapping[int, NDArray[np.float32]] | None = None,
 ) -> RoundAttack:
     """`honest_expected` float32[n, V] is what the `online_indexes` int[n], ascending, would vote honestly,
-    attackers included. `state` is required if adversary.needs_state."""
+    attackers included. `state` is required if adversary.needs_state. `site_features` is as in AttackView."""
     if adversary.needs_state and state is None:
         raise ValueError('an attack with evasion "tuned" or avoids_drift needs state, but state is None')
     is_honest = ~adversary.is_attacker[online_indexes]
@@ -117,6 +119,7 @@ def craft_round_attack(
             online_indexes[is_honest],
             honest_expected[is_honest],
             np.random.default_rng([adversary.seed, _CRAFTING_STREAM, round_number, team_index]),
+            site_features=site_features or {},
         )
         target, strength = KINDS[team.attack.kind](view), team.attack.strength
         if team.attack.trusted_cosine is not None:

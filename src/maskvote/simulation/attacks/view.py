@@ -1,6 +1,7 @@
 """What the attackers know in one round."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
@@ -26,6 +27,7 @@ class AttackView:
 
     `own` float32[a, V] is what the `sensor_indexes` would vote honestly; `honest` float32[h, V], h > 0,
     belongs to the `honest_indexes`. `drift` float32[V] is the committed drift, if the attack avoids it.
+    `site_features` has the features of some sensors' synthetic clips, which then need not be generated.
     """
 
     attack: Attack
@@ -39,6 +41,7 @@ class AttackView:
     honest: Votes
     rng: np.random.Generator
     drift: Votes | None = None
+    site_features: Mapping[int, NDArray[np.float32]] = field(default_factory=dict)
 
     @cached_property
     def references(self) -> ReferenceVectors:
@@ -64,6 +67,8 @@ class AttackView:
         """Return all clips of a sensor. Attackers know the true labels of unlabelled synthetic clips, and
         label recordings with the current version."""
         fleet = self.fleet
+        if sensor_index in self.site_features:
+            return LabelledClips(self.site_features[sensor_index], self.get_site_labels(sensor_index))
         if not fleet.unlabelled_counts[sensor_index]:
             return fleet.train[sensor_index]
         features = fleet.unlabelled[sensor_index]

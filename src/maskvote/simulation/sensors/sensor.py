@@ -192,7 +192,8 @@ class SimulatedSensor:
     def _compute_vote(self, version: Version) -> bytes | None:
         if self._is_abstaining(self.agent.review.get_teachers() is not None):
             return None
-        return self._context.trainer.compute_vote(self.position, version, self.agent)
+        is_tampered = self.has_flag(messages.IS_TAMPERED)
+        return self._context.trainer.compute_vote(self.position, version, self.agent, is_tampered)
 
     def _handle_wake_end(self, result: WakeResult) -> None:
         if result is WakeResult.LISTENED:
