@@ -20,6 +20,7 @@ _UNSIGNED_ANGLE = re.compile(
     r"(?P<minutes>[0-9]{1,2}(?:\.[0-9]+(?! ?'? ?[-:]?[0-9]))?) ?'?"
     r"(?:(?:(?<=')|[-: ]) ?(?P<seconds>[0-9]{1,2}(?:\.[0-9]+)?) ?(?:\"|'')?)? ?(?P<suffix>[NSEW]?)"
 )
+_UNMARKED_SECONDS = re.compile(r"[0-9]\s*s\s*$")
 _SPELLINGS = str.maketrans(",\u2212\u2013\u00ba\u2032\u2019\u2033\u201d", ".--°''\"\"")
 _MAX_CELL_LENGTH = 64
 
@@ -62,6 +63,9 @@ def _parse_angle(table: Table, row_index: int, column: str) -> float | None:
     text = " ".join(cell.upper().translate(_SPELLINGS).split())
     if match := len(text) <= _MAX_CELL_LENGTH and (_ANGLE.fullmatch(text) or _UNSIGNED_ANGLE.fullmatch(text)):
         sign = match["prefix"] + match["suffix"]
+        if match["seconds"] and sign == hemispheres[1] and _UNMARKED_SECONDS.search(cell):
+            problem = 'ends in "s", which can mean seconds or south; end it with N or S'
+            raise table.create_error(row_index, column, problem)
         minutes, seconds = (float(match[name] or 0) for name in ("minutes", "seconds"))
         if sign in ("", "+", "-", *hemispheres) and max(minutes, seconds) < 60:
             degrees = float(match["degrees"] or match["decimal"]) + minutes / 60 + seconds / 3600

@@ -33,8 +33,12 @@ _EXACT_DIGIT_COUNT = 15  # of a float64; a spreadsheet writes zeros in place of 
 _IMPLAUSIBLE_ZERO_COUNT = 6
 # What databases, data frames and spreadsheets write in a column of IDs.
 _MISSING_VALUES = {"null", "(null)", "[null]", "<null>", "(blank)", "\\n", "nan", "<na>", "n/a"}
-# Such as #REF! and #DIV/0! in any language, #N/A and its usual translations, and LibreOffice's Err:502.
-_FORMULA_ERROR = re.compile(r"#[^\W\d_]+(/0)?[!?]|#[^\W\d_]/[^\W\d_]|#NV|Err:5\d\d", re.IGNORECASE)
+# Such as #REF!, #¡DIV/0! and #N/D! in any language, #N/A and its usual translations, LibreOffice's Err:502,
+# and the number signs that stand for a value too wide for its column.
+_FORMULA_ERROR = re.compile(
+    r"#[¡¿]?[^\W\d_]+([ ./_][^\W\d_]+)?(/0)?[!?]|#[^\W\d_]/[^\W\d_]|#(NV|HIÁNYZIK|SAKNAS|YOK)|#{3,}|Err:5\d\d",
+    re.IGNORECASE,
+)
 _SUMMARY_TITLES = {"total", "totals", "subtotal", "grand total", "sum"}
 _DISTINCT_TITLES = {"altitude", "ipaddress", "materialid"}  # They only resemble a column of the fleet file.
 _TEXT_COLUMNS = ("address", "material")
