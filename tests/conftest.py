@@ -9,7 +9,11 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 settings.register_profile("seeded", derandomize=True, deadline=None)
 settings.load_profile("seeded")
 
-SLOW_TEST_FILES = ("tests/benchmarks/test_attack_grid.py", "tests/model/test_known_limits.py")
+SLOW_TEST_FILES = (
+    "tests/benchmarks/test_attack_grid.py",
+    "tests/benchmarks/test_disputed_sounds.py",
+    "tests/model/test_known_limits.py",
+)
 
 
 def pytest_collection_modifyitems(items):
