@@ -36,7 +36,8 @@ _MISSING_VALUES = {"null", "(null)", "[null]", "<null>", "(blank)", "\\n", "nan"
 # Such as #REF!, #¡DIV/0! and #N/D! in any language, #N/A and its usual translations, LibreOffice's Err:502,
 # and the number signs that stand for a value too wide for its column.
 _FORMULA_ERROR = re.compile(
-    r"#[¡¿]?[^\W\d_]+([ ./_][^\W\d_]+)?(/0)?[!?]|#[^\W\d_]/[^\W\d_]|#(NV|HIÁNYZIK|SAKNAS|YOK)|#{3,}|Err:5\d\d",
+    r"#[¡¿]?[^\W\d_]+([ ./_][^\W\d_]+)?(/0)?[!?]|#[^\W\d_]/[^\W\d_]"
+    r"|#(NV|HIÁNYZIK|SAKNAS|YOK)|#{3,}|Err:5\d\d",
     re.IGNORECASE,
 )
 _SUMMARY_TITLES = {"total", "totals", "subtotal", "grand total", "sum"}
