@@ -1,11 +1,13 @@
 """A cloud leader's CPU time per report: python -m benchmarks.report_costs [--sensors N] [--seed N]
 
 The leader of a deterministic cluster admits one report of each sensor into an SQLite store, and derives its
-alarms and label pages. The digest covers all results, so two commits that print it alike agree bit for bit.
+alarms and label pages. In a backlog, workers compute most of that, and the event loop keeps the stated part.
+The digest covers all results, so two commits that print it alike agree bit for bit.
 """
 
 import argparse
 import hashlib
+import pickle
 import random
 import tempfile
 import time
@@ -13,6 +15,8 @@ from contextlib import closing
 from pathlib import Path
 
 from benchmarks.report_store import START_S, generate_reports
+from maskvote.cloud.field.record_analysis import analyze_records
+from maskvote.cloud.field.update_priorities import QueueKind
 from maskvote.cloud.reports.admission import Arrival
 from maskvote.cloud.reports.records import RETAINED_DAY_COUNT, Record
 from maskvote.cloud.state.commands import ImportLabels, LabelRanges
@@ -46,7 +50,7 @@ def build_history(recorder, rng):
     del days[: rng.randrange(ARCHIVE_INTERVAL)]
     for count, reports in enumerate(days, 1):
         for arguments in reports:
-            record.add_report(*arguments)
+            record.add_report(*arguments, received_s=arguments[1])
         if count >= RETAINED_DAY_COUNT:
             record.encode()
     return record.encode(), Report(report.journal_id, report.stamp, 0, report.first_number, report.batches)
@@ -75,6 +79,19 @@ def measure_cpu_s(host, function, sensor_count):
     return (time.process_time() - start_s) / sensor_count
 
 
+def measure_pooled_cpu_s(host, deriver, time_s, sensor_count):
+    """Return the event loop's part of a derivation whose analysis a worker computes."""
+    tasks = [deriver.create_task(sensor, QueueKind.ROUTINE, time_s) for sensor in range(sensor_count)]
+    replies = [pickle.dumps(item) for item in analyze_records([task.inputs for task in tasks], time_s)]
+
+    def apply_reply(sensor):
+        pickle.dumps((task := deriver.create_task(sensor, QueueKind.ROUTINE, time_s)).inputs)
+        assert deriver.is_task_current(task)
+        deriver.update_sensor(sensor, pickle.loads(replies[sensor]))
+
+    return measure_cpu_s(host, apply_reply, sensor_count)
+
+
 def measure_workload(directory, recorder, has_labels, sensor_count, seed):
     node, rng, forwarded = create_cluster(sensor_count, has_labels).leader, random.Random(seed), []
     host, records, deriver = node.host, node.reports.records, node.field.deriver
@@ -83,9 +100,8 @@ def measure_workload(directory, recorder, has_labels, sensor_count, seed):
             held, report = build_history(recorder, rng)
             records.replace_row(sensor, b"", held)
             deriver.update_sensor(sensor)
-            forwarded.append(
-                ForwardedReport(sensor, 0, 0, encode_report(report, derive_report_key(sensor), 0))
-            )
+            data = encode_report(report, derive_report_key(sensor), 0)
+            forwarded.append(ForwardedReport(sensor, 0, 0, data, received_s=node.reports.clock.get_time_s()))
         admission, arrival = (
             node.reports._uploads._admission,
             Arrival(0, node.reports.clock.get_time_s(), True),
@@ -94,12 +110,16 @@ def measure_workload(directory, recorder, has_labels, sensor_count, seed):
             host, lambda sensor: admission.add_reports(sensor, [forwarded[sensor]], arrival), sensor_count
         )
         derivation_s = measure_cpu_s(host, deriver.update_sensor, sensor_count)
+        pooled_s = measure_pooled_cpu_s(host, deriver, arrival.time_s, sensor_count)
         digest = hashlib.sha256(records.compute_bucket_digests().tobytes())
     summaries = deriver.summaries.get_rows()
     for name in sorted(set(summaries.dtype.names) - {"first_contact_s", "label_entry"}):
         digest.update(summaries[name].tobytes())
     digest.update(repr((deriver.history.encoded_events, sorted(node.reports.pages._pages.items()))).encode())
-    return f"merge {1000 * merge_s:.3f} ms, derivation {1000 * derivation_s:.3f} ms, {digest.hexdigest()[:8]}"
+    return (
+        f"merge {1000 * merge_s:.2f} ms, derivation {1000 * derivation_s:.2f} ms "
+        f"({1000 * pooled_s:.2f} ms beside workers), digest {digest.hexdigest()[:8]}"
+    )
 
 
 def run_benchmark():

@@ -6,40 +6,14 @@ import pytest
 from maskvote.cloud.api import webhook_delivery
 from maskvote.cloud.state import commands
 from maskvote.field import background
-from maskvote.field.night_calendar import DAY_S
 from maskvote.model.clips import LabelledClips, encode_clips
-from maskvote.protocol.reports import Batch, BatchSource, Report, Stamp
 from tests.dispatch import test_webhook_delivery as delivery
 from tests.field import test_rollout_rules
 from tests.field.alarm_harness import AlarmCluster
-from tests.reports.report_harness import JOURNAL_ID, ReportCluster, restart_machines
-from tests.reports.test_receipt_times import date_batches, set_clocks
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 clock, harness = delivery.clock, delivery.harness
 score_clips_by_their_features = test_rollout_rules.score_clips_by_their_features
-
-
-@pytest.mark.parametrize("is_restarted_twice", [False, pytest.param(True, marks=known_issue)])
-def test_a_gateway_that_restarts_in_an_outage_merges_no_nights(is_restarted_twice):
-    """Gateway 0 runs throughout, and has the time of each receipt."""
-    cluster, times_s = ReportCluster(), []
-    for cloud in cluster.clouds:
-        cloud.kill()
-    if is_restarted_twice:
-        restart_machines(cluster.gateways[1])
-    for number in range(4):
-        set_clocks(cluster, number * DAY_S)
-        stamp = Stamp(1 + number, 60 * number)
-        report = Report(JOURNAL_ID, stamp, 0, number, (Batch(BatchSource.STAMPS, stamp, stamp, 1),))
-        for gateway in range(2):
-            cluster.submit_report(report, gateway=gateway)
-        times_s.append(cluster.now_s + number * DAY_S)
-        cluster.scheduler.run_for(3)
-    restart_machines(cluster.gateways[1], *cluster.clouds)
-    cluster.wait_for_numbers(range(4))
-    cluster.scheduler.run_for(10)
-    assert [date.time_s for date in date_batches(cluster, 0)] == pytest.approx(times_s, abs=120)
 
 
 @pytest.mark.parametrize("wrong_label_count", [0, 3, pytest.param(30, marks=known_issue)])

@@ -1,13 +1,17 @@
 """A backup has the deferred reports, or fails."""
 
+from functools import partial
+
 import pytest
 
+from maskvote.cloud.reports import record_store
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.backup_pages import decode_page, export_pages
 from maskvote.cloud.reports.record_store import DEFERRED_TABLE
 from maskvote.cloud.reports.records import Record
 from maskvote.errors import StalledError
 from tests.reports import test_shares
+from tests.reports.report_harness import create_report
 
 cluster = test_shares.cluster
 
@@ -31,7 +35,32 @@ def test_a_backup_fails_if_it_meets_a_damaged_deferred_row(cluster):
         count_exported_batches(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_backup_sees_its_peers_progress_and_awaits_no_later_deferred_report(cluster, monkeypatch):
+    """Each step merges one sensor, and takes 1.5 s. Sensor 0 keeps reporting beyond its share."""
+    monkeypatch.setattr(record_store, "MAX_SMALL_FACT_COUNT", -1)
+    monkeypatch.setattr(record_store, "FLUSHED_FACTS_PER_STEP", 1)
+    for cloud in cluster.clouds:
+        records = cloud.node.reports.records
+        records.watch_due_backlogs(lambda *_: None)
+        records._schedule_flush = partial(cloud.host.clock.call_later, 1.5, records._flush_next_backlogs)
+    cluster.clouds[0].kill()
+    for sensor in range(3):
+        cluster.submit_report(create_report(200), sensor, gateway=sensor)
+    cluster.scheduler.run_for(2)
+    cluster.gateways[2].kill()
+    cluster.clouds[0].boot()
+    reports = cluster.clouds[0].node.reports
+    cluster.wait_until(lambda: None if reports.is_current else "it catches up", 10)
+    assert not cluster.list_numbers(0, sensor=2)
+    number, counts = reports.catch_up.start_barrier(), set()
+    for first_number in range(201, 216):
+        cluster.submit_report(create_report(first_number))
+        cluster.scheduler.run_for(0.5)
+        counts.add(reports.catch_up.count_required_buckets())
+    assert reports.catch_up.is_barrier_passed(number) and len(counts - {0}) > 1
+    assert cluster.list_numbers(0, sensor=2) == [200]
+
+
 def test_a_backup_has_reports_that_only_peers_have_deferred(cluster):
     test_shares.defer_report(cluster)
     for gateway in cluster.gateways:

@@ -47,6 +47,28 @@ def test_reports_of_a_cloud_outage_get_the_nights_of_their_receipts_and_no_bound
     assert all(date.clip_times.latest_s >= times_s[-1] for date in dates)
 
 
+@pytest.mark.parametrize("is_restarted_twice", [False, True])
+def test_a_gateway_that_restarts_in_an_outage_merges_no_nights(is_restarted_twice):
+    """Gateway 0 runs throughout, and has the time of each receipt."""
+    cluster, times_s = ReportCluster(), []
+    for cloud in cluster.clouds:
+        cloud.kill()
+    if is_restarted_twice:
+        restart_machines(cluster.gateways[1])
+    for number in range(4):
+        set_clocks(cluster, number * DAY_S)
+        stamp = Stamp(1 + number, 60 * number)
+        report = Report(JOURNAL_ID, stamp, 0, number, (Batch(BatchSource.STAMPS, stamp, stamp, 1),))
+        for gateway in range(2):
+            cluster.submit_report(report, gateway=gateway)
+        times_s.append(cluster.now_s + number * DAY_S)
+        cluster.scheduler.run_for(3)
+    restart_machines(cluster.gateways[1], *cluster.clouds)
+    cluster.wait_for_numbers(range(4))
+    cluster.scheduler.run_for(10)
+    assert [date.time_s for date in date_batches(cluster, 0)] == pytest.approx(times_s, abs=120)
+
+
 @pytest.mark.parametrize("is_forged", [False, True])
 def test_replayed_reports_keep_the_arrivals_that_a_cloud_node_has_proven(is_forged):
     cluster = ReportCluster()

@@ -78,6 +78,32 @@ def test_a_rescored_batch_has_the_latest_release_and_the_first_arrival(order):
     assert (release, received_s, batch.score_bin) == (2, START_S, 90)
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_any_grouping_of_merges_keeps_the_latest_known_receipt_of_the_best_arrivals(seed):
+    rng, report = random.Random(seed), create_report(0)
+    arrivals = [
+        (START_S + 3600 * rng.randrange(4, 8), rng.random() < 0.7, rng.choice([0, START_S + 3600 * hour]))
+        for hour in range(4)
+    ]
+    parts = [
+        encode_arrivals([(report, arrival_s, None, 0, True, is_confirmed, received_s)])
+        for arrival_s, is_confirmed, received_s in arrivals
+    ]
+    results = {
+        merged
+        for first, second, third, fourth in permutations(parts)
+        for merged in (
+            reduce(merge_records, [first, second, third, fourth, first]),
+            merge_records(merge_records(first, second), merge_records(third, fourth)),
+        )
+    }
+    assert len(results) == 1
+    best = [arrival for arrival in arrivals if arrival[1]] or arrivals
+    expected_s = max(received_s for _, _, received_s in best)
+    (journal,) = Record(results.pop()).list_journals()
+    assert journal.receipt_times_s == ({report.stamp: expected_s} if expected_s else {})
+
+
 @pytest.mark.parametrize("last_day", [120, 5000])
 def test_a_record_keeps_91_days_also_if_the_clocks_jump_ahead(last_day):
     days = [*range(120), last_day]

@@ -239,10 +239,20 @@ class AbsenceNotice(_Message, frozen=True, tag=149):
 
 
 class PassRequest(_Message, frozen=True, tag=142):
-    """Asks for all changed digests, and then a PassMarker."""
+    """Asks for all changed digests, and then a PassMarker.
+
+    With `needs_deferred_reports`, the receiver first merges the reports that it has deferred so far.
+    """
 
     request_id: bytes
     needs_cursors: bool
+    needs_deferred_reports: bool = False
+
+
+class PassProgress(_Message, frozen=True, tag=144):
+    """The sender has yet to merge the deferred reports of `sensor_count` sensors before its PassMarker."""
+
+    sensor_count: int
 
 
 class PassMarker(_Message, frozen=True, tag=143):
@@ -269,7 +279,7 @@ class ClockProof(_Message, frozen=True, tag=113):
 
 
 ReplicationMessage = BucketDigests | DigestReceipt | BucketRequest | BucketRows
-CatchUpMessage = CopyStatus | AbsenceNotice | PassRequest | PassMarker
+CatchUpMessage = CopyStatus | AbsenceNotice | PassRequest | PassProgress | PassMarker
 CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage | CatchUpMessage
 UploadMessage = UploadRequest | UploadReceipt | LabelledSensors | PausedSensors | JournalConflict
 GatewayReportRequest = ClockRequest | TimeToken | UploadMessage | LabelPages | ClockProof

@@ -14,6 +14,7 @@ import msgspec
 
 from maskvote.cloud.reports.anti_entropy import AntiEntropy
 from maskvote.cloud.reports.pending_reports import get_pending_reports
+from maskvote.cloud.reports.record_store import RecordTable
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
 from maskvote.protocol.report_backhaul import (
@@ -22,6 +23,7 @@ from maskvote.protocol.report_backhaul import (
     CopyState,
     CopyStatus,
     PassMarker,
+    PassProgress,
     PassRequest,
     QueueCursor,
 )
@@ -42,6 +44,8 @@ TAKEOVER_DELAY_S, TAKEOVER_INTERVAL_S = 1.0, 10.0
 
 
 class CursorStore(Protocol):
+    records: RecordTable  # It has the reports before the cursors.
+
     def export_cursors(self) -> dict[int, QueueCursor]: ...
 
     def adopt_cursors(self, cursors: Mapping[int, QueueCursor]) -> None: ...
@@ -58,9 +62,12 @@ class _Session:
     status: CopyStatus | None = None  # the peer's latest
     sent_status: CopyStatus | None = None
     is_absence_sent: bool = False
-    request: PassRequest | None = None  # the peer's, until the tables are loaded
+    request: PassRequest | None = None  # the peer's, until the tables are loaded and flushed
+    sent_unflushed_count: int | None = None  # None until the flush for that request has started
     unsent_marker: PassMarker | None = None  # the answer to it, until the digests are announced
     pass_number: int = 0  # of this node's latest request
+    barrier_number: int = 0  # 0 unless that request needs the peer's deferred reports
+    unflushed_count: int = 0  # of the peer's sensors with such reports
     request_id: bytes = b""  # It is unique, since an answer may have been queued in an earlier session.
     marker: PassMarker | None = None  # the answer to it
     is_pass_complete: bool = False
@@ -73,7 +80,7 @@ class CatchUp:
         self, host: Host, state: ClusterState, node_index: int, exchanges: AntiEntropy, cursors: CursorStore
     ) -> None:
         self._host, self._state, self._log, self._node_index = host, state, state.log, node_index
-        self._exchanges, self._cursors = exchanges, cursors
+        self._exchanges, self._cursors, self._records = exchanges, cursors, cursors.records
         migrate_table(host.store, COPY_TABLE)
         rows, damaged_keys = scan_intact_rows(host.store, COPY_TABLE)
         if rows:
@@ -86,6 +93,7 @@ class CatchUp:
         self._sessions: dict[str, _Session] = {}
         # Invariant: a pass of `_min_pass_number` or later started after this node was last outdated.
         self._pass_number = self._min_pass_number = 1
+        self._barrier_number = 0  # of the latest barrier
         self._evidence: dict[str, PassMarker] = {}  # of each peer's latest complete pass since then
         self._reconnect_deadlines_s: dict[str, float] = {}
         self._incarnation = self._log.incarnation_counter
@@ -124,8 +132,11 @@ class CatchUp:
         return {peer: self._read_state(session.status) for peer, session in self._sessions.items()}
 
     def count_required_buckets(self) -> int:
-        """Return the number of buckets that this node's passes still await."""
-        return sum(map(self._exchanges.count_required_buckets, self._sessions))
+        """Return the number of buckets that this node's passes still await, or a peer's unflushed sensors."""
+        return sum(
+            self._exchanges.count_required_buckets(peer) + session.unflushed_count
+            for peer, session in self._sessions.items()
+        )
 
     def mark_complete(self) -> None:
         """Record that no other node has more of this incarnation's initial rows than this one."""
@@ -144,16 +155,16 @@ class CatchUp:
 
     def start_barrier(self) -> int:
         """Return a number for `is_barrier_passed`."""
-        self._pass_number += 1
+        self._barrier_number = self._pass_number = self._pass_number + 1
         self.update_state()
         return self._pass_number
 
     def is_barrier_passed(self, number: int) -> bool:
-        """Whether this node is current, and has all rows that its live peers had at `start_barrier`."""
+        """Whether this node is current, and has all that its live peers had stored at `start_barrier`."""
         sessions = {peer: session for peer, session in self._sessions.items() if self._log.is_peer_live(peer)}
         are_passes_complete = all(
             # A damaged row may have been deleted since the session's pass ended, and must be pulled again.
-            item.is_pass_complete and item.pass_number >= number and self._exchanges.is_pass_complete(peer)
+            item.is_pass_complete and item.barrier_number >= number and self._exchanges.is_pass_complete(peer)
             for peer, item in sessions.items()
         )
         return self.is_current and bool(sessions) and are_passes_complete
@@ -179,9 +190,11 @@ class CatchUp:
                 self._current_peer_s = self._host.clock.get_time_s()
                 self._mark_outdated()
             case PassRequest():
-                session.request = message
+                session.request, session.sent_unflushed_count = message, None
+            case PassProgress():
+                session.unflushed_count = message.sensor_count
             case PassMarker() if message.request_id == session.request_id:
-                session.marker = message
+                session.marker, session.unflushed_count = message, 0
                 self._exchanges.start_pass(peer)
 
     def handle_tick(self) -> None:
@@ -241,7 +254,8 @@ class CatchUp:
 
     def _answer_request(self, peer: str, session: _Session) -> None:
         """The marker's status and cursors are no newer than the digests that precede it."""
-        if (request := session.request) is not None:
+        request = session.request
+        if request is not None and (not request.needs_deferred_reports or self._advance_flush(peer, session)):
             cursors = self._cursors.export_cursors() if request.needs_cursors and self.is_complete else {}
             marker = PassMarker(request.request_id, self.get_status(), self._log.commit_index, cursors)
             session.request, session.unsent_marker = None, marker
@@ -249,6 +263,16 @@ class CatchUp:
         if session.unsent_marker is not None and self._exchanges.is_announced(peer):
             self._host.send(peer, session.unsent_marker)
             session.unsent_marker = None
+
+    def _advance_flush(self, peer: str, session: _Session) -> bool:
+        """Return whether the reports that were deferred at the request are in the rows."""
+        if session.sent_unflushed_count is None:
+            session.sent_unflushed_count = 0
+            self._records.flush_backlogs()
+        if (count := self._records.count_unflushed_sensors()) != session.sent_unflushed_count:
+            session.sent_unflushed_count = count
+            self._host.send(peer, PassProgress(count))
+        return not count
 
     def _advance_pass(self, peer: str, session: _Session) -> None:
         if (marker := session.marker) is not None and not session.is_pass_complete:
@@ -263,11 +287,20 @@ class CatchUp:
             and session.is_pass_complete
             and self._read_state(session.status) > self._read_state(marker.status)
         )
-        if self._log.is_caught_up and (session.pass_number < self._pass_number or has_better_copy):
+        # An outdated node does not wait for the peer's deferred reports, and repeats a barrier's pass later.
+        barrier_number = self._barrier_number if self._is_current else 0
+        is_stale = session.pass_number < self._pass_number or session.barrier_number < barrier_number
+        if self._log.is_caught_up and (is_stale or has_better_copy):
+            session.barrier_number = barrier_number
             session.pass_number, session.marker, session.is_pass_complete = self._pass_number, None, False
             self._request_count += 1
             session.request_id = self._log.boot_id + self._request_count.to_bytes(8)
-            self._host.send(peer, PassRequest(session.request_id, needs_cursors=not self.is_complete))
+            self._host.send(
+                peer,
+                PassRequest(
+                    session.request_id, not self.is_complete, needs_deferred_reports=barrier_number > 0
+                ),
+            )
             if not self._is_current:
                 self._await_peer(peer)
                 self._host.record_event("reports_catching_up", peer=peer, is_complete=self.is_complete)

@@ -22,9 +22,10 @@ Table = NDArray[np.uint32]
 # that no second clock had confirmed that minute; it precedes TIME, so that a confirmed one sorts first.
 ORIGIN, IS_UNCONFIRMED, TIME = 0, -2, -1
 # The other columns of an anchor, which is a report's arrival or a token. DELAY is the number of minutes for
-# which the gateways say that they have held the report, and 0 for a token.
-BOOT, MINUTES, DELAY = 1, 2, 3
-ANCHOR_KEY_LENGTH, ANCHOR_COLUMN_COUNT = 3, 6
+# which the gateways say that they have held the report, and 0 for a token. It is also 0 with
+# IS_DELAY_UNKNOWN, which says that no gateway has known when it received the report.
+BOOT, MINUTES, DELAY, IS_DELAY_UNKNOWN = 1, 2, 3, 4
+ANCHOR_KEY_LENGTH, ANCHOR_COLUMN_COUNT = 3, 7
 # The other columns of a batch. Four outcomes follow FLAGS, and TIME is its first arrival.
 NUMBER, SOURCE, START_BOOT, START_MINUTES, END_BOOT, END_MINUTES, CLIP_COUNT = range(1, 8)
 DECLARED_START_S, DECLARED_END_S, CLOCK_MINUTES = range(8, 11)
@@ -60,11 +61,13 @@ def _build_layout(
     return _Layout(np.delete(identity - bases, omitted, axis=1), np.delete(identity + bases, omitted, axis=0))
 
 
-# IS_UNCONFIRMED and DELAY are in the extension.
+# The omitted columns are in the extension.
 _PREDICTORS = (START_BOOT, END_BOOT), (START_MINUTES, END_MINUTES), (DECLARED_END_S, DECLARED_START_S)
 _PREVIOUS_LAYOUT = _build_layout(BATCH_COLUMN_COUNT, [IS_UNCONFIRMED], _PREDICTORS)
 _BATCH_LAYOUT = _build_layout(BATCH_COLUMN_COUNT, [IS_UNCONFIRMED], [*_PREDICTORS, (TIME, END_MINUTES)])
-_ANCHOR_LAYOUT = _build_layout(ANCHOR_COLUMN_COUNT, [DELAY, IS_UNCONFIRMED], [(TIME, MINUTES)])
+_ANCHOR_LAYOUT = _build_layout(
+    ANCHOR_COLUMN_COUNT, [DELAY, IS_DELAY_UNKNOWN, IS_UNCONFIRMED], [(TIME, MINUTES)]
+)
 _ARCHIVE_LAYOUT = _build_layout(ARCHIVE_COLUMN_COUNT, [], [(LATEST_S, EARLIEST_S), (LATEST_S, SPAN_S)])
 _DELAY_LAYOUT = _build_layout(1, [], [])
 
@@ -150,8 +153,10 @@ def encode_tables(tables: RecordTables) -> bytes:
     flags = np.concatenate([tables.batches[:, IS_UNCONFIRMED], tables.arrivals[:, IS_UNCONFIRMED]])
     extension = b"".join(activity.received_s.to_bytes(4, "little") for activity in tables.origins.values())
     extension += np.packbits(flags).tobytes()
-    if np.count_nonzero(delays := tables.arrivals[:, DELAY, None]):
-        extension += _pack_table(delays, _DELAY_LAYOUT)
+    if np.count_nonzero(tables.arrivals[:, DELAY : IS_DELAY_UNKNOWN + 1]):
+        extension += _pack_table(tables.arrivals[:, DELAY, None], _DELAY_LAYOUT)
+        if np.count_nonzero(is_unknown := tables.arrivals[:, IS_DELAY_UNKNOWN]):
+            extension += np.packbits(is_unknown).tobytes()
     has_extension = any(extension)
     if len(tables.previous) or has_extension:
         parts += [_COUNT.pack(len(tables.previous)), _pack_table(tables.previous, _PREVIOUS_LAYOUT)]
@@ -198,8 +203,11 @@ def _decode_content(data: bytes) -> RecordTables:
             flags = np.unpackbits(np.frombuffer(packed, np.uint8), count=flag_count)
             batches[:, IS_UNCONFIRMED], arrivals[:, IS_UNCONFIRMED] = np.split(flags, [batch_count])
     if offset < len(data):
-        delays = _unpack_table(data, offset, arrival_count, _DELAY_LAYOUT)[0][:, 0]
-        arrivals[:, DELAY] = np.minimum(delays, arrivals[:, TIME])
+        delays, offset = _unpack_table(data, offset, arrival_count, _DELAY_LAYOUT)
+        arrivals[:, DELAY] = np.minimum(delays[:, 0], arrivals[:, TIME])
+    if offset < len(data):
+        packed_flags = np.frombuffer(data, np.uint8, offset=offset)
+        arrivals[:, IS_DELAY_UNKNOWN] = np.unpackbits(packed_flags, count=arrival_count)
     origins = {
         Origin(*fields): Activity(time_s, rank)
         for (*fields, rank), time_s in zip(origin_rows, times_s, strict=True)

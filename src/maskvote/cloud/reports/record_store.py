@@ -5,6 +5,7 @@ follows, so all of a sensor's deferred reports are merged at once. Costs are est
 keeps the deterministic simulation repeatable.
 """
 
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -42,6 +43,7 @@ PAUSE_WEIGHT, MAX_WEIGHT = 4096, 8192
 RETRY_DELAY_S = 600.0  # after a merge that has raised an exception
 MAX_NEW_AGE_S = 600  # of a report at its arrival, by its gateway
 LOADED_KEY_COUNT = 1024
+FLUSHED_FACTS_PER_STEP = 8192
 
 _Report = tuple[AdmittedReport, Report | None]  # The second saves decoding the first again.
 
@@ -92,6 +94,8 @@ class RecordTable(ReplicatedTable):
         self._on_due: Callable[[int, bool], object] = lambda sensor, is_suspect: None
         self.large_sensors: set[int] = set()  # whose records exceed MAX_SMALL_FACT_COUNT
         self._backlogs: dict[int, _Backlog] = {}  # by sensor
+        self._unflushed: OrderedDict[int, None] = OrderedDict()  # a subset of their keys
+        self._is_flush_scheduled = False
         self._repaid_times_s: dict[int, float] = {}  # by sensor: when its share has covered its merges
         self._load_backlogs(sensor_count)
 
@@ -104,6 +108,14 @@ class RecordTable(ReplicatedTable):
     def merge_due_backlog(self, sensor: int) -> None:
         if sensor in self._backlogs and self._backlogs[sensor].timer is None:
             self._merge_backlog(sensor)
+
+    def flush_backlogs(self) -> None:
+        """Merge all reports that are deferred now, ahead of their sensors' shares: one merge per sensor."""
+        self._unflushed.update(dict.fromkeys(self._backlogs))
+        self._schedule_flush()
+
+    def count_unflushed_sensors(self) -> int:
+        return len(self._unflushed)
 
     def is_paused(self, sensor: int) -> bool:
         return sensor in self._backlogs and self._backlogs[sensor].weight >= PAUSE_WEIGHT
@@ -200,6 +212,17 @@ class RecordTable(ReplicatedTable):
             self._await_share(sensor)
         return fact_count or 0
 
+    def _schedule_flush(self) -> None:
+        if self._unflushed and not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._host.background.call_later(0, self._flush_next_backlogs)
+
+    def _flush_next_backlogs(self) -> None:
+        self._is_flush_scheduled, fact_count = False, 0
+        while self._unflushed and fact_count < FLUSHED_FACTS_PER_STEP:
+            fact_count += self._merge_backlog(self._unflushed.popitem(last=False)[0]) or MAX_SMALL_FACT_COUNT
+        self._schedule_flush()
+
     def _await_share(self, sensor: int) -> None:
         backlog = self._backlogs[sensor]
 
@@ -215,6 +238,7 @@ class RecordTable(ReplicatedTable):
     def _delete_deferred_reports(self, sensor: int) -> None:
         self._host.store.delete(DEFERRED_TABLE, sensor, sensor + 1)
         self._host.call_after_sync(lambda: None)
+        self._unflushed.pop(sensor, None)
         if (backlog := self._backlogs.pop(sensor, None)) is not None and backlog.timer is not None:
             backlog.timer.cancel()
 

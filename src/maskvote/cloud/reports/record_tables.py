@@ -10,6 +10,7 @@ from maskvote.cloud.reports.record_codec import (
     BATCH_KEY_LENGTH,
     DELAY,
     EARLIEST_S,
+    IS_DELAY_UNKNOWN,
     IS_UNCONFIRMED,
     JOURNAL_ID,
     LATEST_S,
@@ -47,7 +48,8 @@ def replace_origins(table: Table, indexes: list[int]) -> Table:
 def merge_arrivals(held: Table, added: Table) -> Table:
     """A stamp keeps its earliest confirmed arrival, or without one its earliest.
 
-    Of those arrivals it keeps the latest receipt, so that a lying gateway cannot backdate an honest one's.
+    Of those arrivals it keeps the latest known receipt, so that a lying gateway cannot backdate the time
+    that an honest one knows.
     """
     if _is_appended(held, added, ANCHOR_KEY_LENGTH):
         return np.concatenate([held, added])
@@ -58,8 +60,11 @@ def merge_arrivals(held: Table, added: Table) -> Table:
     earliest = np.minimum.reduceat(join_columns(table, IS_UNCONFIRMED, TIME), starts)
     arrivals[:, IS_UNCONFIRMED], arrivals[:, TIME] = np.divmod(earliest, 2**32)
     is_candidate = table[:, IS_UNCONFIRMED] == arrivals[is_first.cumsum() - 1, IS_UNCONFIRMED]
+    is_candidate &= table[:, IS_DELAY_UNKNOWN] == 0
+    is_known = np.logical_or.reduceat(is_candidate, starts)
     receipts = np.maximum.reduceat((table[:, TIME] - table[:, DELAY]) * is_candidate, starts)
-    arrivals[:, DELAY] = arrivals[:, TIME] - np.minimum(receipts, arrivals[:, TIME])
+    arrivals[:, DELAY] = (arrivals[:, TIME] - np.minimum(receipts, arrivals[:, TIME])) * is_known
+    arrivals[:, IS_DELAY_UNKNOWN] = ~is_known
     return arrivals
 
 
