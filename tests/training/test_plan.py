@@ -221,3 +221,9 @@ def test_the_estimate_and_the_budget_check_include_the_teacher_and_the_shared_cl
     planner.validate_schedule(labelled)
     with pytest.raises(InputError, match="per hour"):
         planner.validate_schedule(review)
+
+
+def test_a_period_that_the_channels_have_shortened_adds_no_idle_polls():
+    busy, idle = create_planner(FULL_SIZE, **UNLICENSED), create_planner([100] * 100, **UNLICENSED)
+    assert busy.rollout.compute_poll_interval_s(250) == busy.rollout.compute_poll_interval_s(510) == 6 * 3600
+    assert idle.rollout.compute_poll_interval_s(250) == 44 * 250

@@ -26,6 +26,9 @@ from maskvote.training.plan_radio import (
 
 # Unless the gateways need more, a sensor polls once in the shorter of these times.
 POLL_INTERVAL_PERIODS, POLL_INTERVAL_S = 44, 6 * 3600.0
+# Polls that would take more than this share of the sustained duty cycle come up to this many periods apart.
+# The period of such a fleet is as short as its channels allow, and must not multiply its idle airtime.
+LIGHT_POLL_DUTY_SHARE, MAX_POLL_INTERVAL_PERIODS = 0.05, 110
 # Shares of the sustained duty cycle: of the polls at the default interval, and the least that they leave.
 POLL_DUTY_SHARE, MIN_SPARE_DUTY_SHARE = 0.2, 0.1
 MAX_POLL_BUDGET_SHARE = 0.25  # of a sensor's budget, at a configured interval
@@ -96,10 +99,10 @@ class RolloutPlanner:
 
     def compute_poll_interval_s(self, round_period_s: float) -> float:
         """A configured interval is extended if the fleet has outgrown it."""
-        interval_s = self._radio.poll_interval_s or max(
-            min(POLL_INTERVAL_PERIODS * round_period_s, POLL_INTERVAL_S),
-            self._poll_downlink_s / POLL_DUTY_SHARE / self._radio.sustained_duty_cycle,
-        )
+        saturated_s = self._poll_downlink_s / self._radio.sustained_duty_cycle
+        light_s = min(saturated_s / LIGHT_POLL_DUTY_SHARE, MAX_POLL_INTERVAL_PERIODS * round_period_s)
+        preferred_s = min(max(POLL_INTERVAL_PERIODS * round_period_s, light_s), POLL_INTERVAL_S)
+        interval_s = self._radio.poll_interval_s or max(preferred_s, saturated_s / POLL_DUTY_SHARE)
         return min(max(interval_s, self.min_rollout_s), MAX_POLL_INTERVAL_S)
 
     def mark_broadcasting(self, round_period_s: float) -> NDArray[np.bool_]:
