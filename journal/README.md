@@ -46,6 +46,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [A CoAP and OSCORE path of our own](oscore-fast-path.md)
 - [Session keys without stored counters](session-keys.md)
 - [A first fetch without a handshake](early-fetch.md)
+- [What remains of the fixed radio costs](fixed-radio-costs.md)
 - [The mask codec](mask-codec.md)
 - [Bytes per round on the sensor link](radio-overhead.md)
 - [Radio baselines, byte ranges and pacing](radio-baselines.md)

@@ -30,7 +30,7 @@ every later boot, and the rules below deal with the replay.
   draws for this session. The sensor adopts it only if the reply decrypts.
 - **Replays.** The contact row is the replay window: a gateway that has one sends a challenge. It needs no new stored state.
 - **A lost or old disk.** No gateway can tell, so the fetch may carry nothing that is stored or dated, and the cloud takes its contact only as a sensor's first. Without that rule,
-  a replay would postpone a dead sensor's `silent` alarm, and reset its held release.
+  a replay would postpone a dead sensor's `silent` alarm, and reset its held release. That rule would also discard the correction of a date, so a gateway without the cloud's time sends a challenge.
 - **Sessions.** An early fetch replaces none, and keeps the current challenge valid. The first draft answered 4.00 if a request did not decrypt under a session that a replay had opened,
   which would have sent the real sensor to its standby. Such a session now answers with a challenge.
 - **Airtime.** The reply is at most 96 bytes, at a challenge's priority. Recorded fetches could still make a wiped gateway announce broadcast windows for hours, so a gateway with a release

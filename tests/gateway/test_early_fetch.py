@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from maskvote.gateway.contacts import ContactLog
 from maskvote.protocol import coap, oscore
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.keys import derive_pair_key
@@ -105,6 +106,14 @@ def test_a_fetch_that_stores_more_than_its_contact_gets_a_challenge(changes):
     replies = send_request(network, index, start_client(index, request).build_datagram())
     network.clock.advance_time(2)
     assert list_codes(replies) == [coap.UNAUTHORIZED] and network.gateways[0].store.rows == rows
+
+
+def test_a_gateway_that_lacks_the_clouds_time_sends_a_challenge():
+    network, index = create_network()
+    gateway = network.gateways[0]
+    gateway.node.intake.reports.contacts = ContactLog(gateway.host, lambda *_: None)
+    data = start_client(index, FetchRequest(0)).build_datagram()
+    assert list_codes(send_request(network, index, data)) == [coap.UNAUTHORIZED]
 
 
 def test_a_vote_gets_a_challenge():

@@ -175,6 +175,8 @@ class Gateway:
         self.node = GatewayNode(self.host, GATEWAY_CONFIG, self.identity, ANCHOR, GATEWAY_KEY)
         self.service = SensorService(self.node.intake, network.max_datagram_bytes, self._send_datagram)
         self.node.start()
+        contacts = self.node.intake.reports.contacts
+        contacts.set_cloud_time(contacts.get_time_s())  # as a cloud node's first time token does
 
     def send(self, peers, message):
         if isinstance(message, backhaul.GatewayState):

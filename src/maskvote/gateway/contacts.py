@@ -35,6 +35,10 @@ class ContactLog:
         self._last_step_s: int | None = None  # of the cloud's time; None before the first token
         self._recent_sensors: set[int] = set()  # with a contact since that step
 
+    @property
+    def has_cloud_time(self) -> bool:
+        return self._last_step_s is not None
+
     def get_time_s(self) -> int:
         return limit_time_s(self._offset_s + self._host.duration_clock.get_time_s())
 

@@ -43,6 +43,10 @@ def _is_idle_sensor(intake: VoteIntake, sensor_index: int) -> bool:
     """Whether the sensor is due nothing but its next wake, and a release that is being rolled out."""
     if not intake.is_serving or intake.is_stale or intake.is_revoked(sensor_index):
         return False
+    if (
+        not intake.reports.contacts.has_cloud_time
+    ):  # The cloud would ignore a correction of the contact's date.
+        return False
     is_rollout_over = intake.release and intake.host.duration_clock.get_time_s() > intake.admission.deadline_s
     label_page = intake.reports.find_label_page(sensor_index, 0, intake.certified.key_set.generation)
     return not (is_rollout_over or intake.is_invited(sensor_index) or label_page)
