@@ -4,7 +4,8 @@ Each reply gives the sensor its next wake: a vote if one is due within the longe
 Gateways know the review's invitations in advance, so its first round needs no wait.
 
 - First contact: when the sensor is switched on. Round 1 is extended by the time that the largest district
-  needs for this.
+  needs for this. An invited sensor that abstains that early returns three periods before the deadline,
+  since its labels follow its first report.
 - Vote: between 10% and 70% of the period, spread evenly over the district's invited sensors.
 - Poll: once per poll interval, evenly spread. During training, between 80% of a period and 6% of the next,
   away from the votes. Between schedules, a candidate of the NextCohort polls several times per interval.
@@ -26,7 +27,7 @@ from typing import NamedTuple
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.rollout import RolloutSlots
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.protocol.cohorts import UNLIMITED_RADIO
+from maskvote.protocol.cohorts import FIRST_VOTE_PERIODS, UNLIMITED_RADIO
 from maskvote.protocol.next_cohort import KEY_LIFETIME_S
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import Participation
@@ -74,8 +75,9 @@ class WakePlanner:
             self._apply_assignment(plan.poll_interval_s)
         position, status = district.positions[sensor_index], intake.get_vote_status(sensor_index)
         participation = Participation.NOT_INVITED if status is None else _PARTICIPATIONS[status]
+        has_abstained = False
         if status is None and intake.is_invited(sensor_index):
-            if is_abstaining:
+            if has_abstained := is_abstaining:
                 intake.record_abstention(sensor_index)
             else:
                 participation = Participation.VOTE_NEEDED
@@ -90,6 +92,11 @@ class WakePlanner:
                 plan.poll_interval_s / RETRIES_PER_POLL_INTERVAL,
             )
             retry_periods = min(math.ceil(retry_s / period_s), MAX_RETRY_PERIODS)
+        early_periods = remaining_s / period_s - FIRST_VOTE_PERIODS
+        if has_abstained and early_periods > 0 and intake.certified.version.publication.step == 0:
+            return_s = period_s * compute_vote_sleep(0, early_periods, district.get_wake_phase(position))
+            if return_s < sleep_s:
+                sleep_s, retry_periods = return_s, 1
         intake.admission.observe_period(now_s, now_s + period_s - -remaining_s % period_s, period_s)
         intake.admission.observe_plan(plan)
         if not lacks_release or intake.admission.admit_download(sensor_index, now_s):

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud.rounds.coordinator import get_early_pass_lead_s
+from maskvote.protocol.cohorts import FIRST_VOTE_PERIODS
 from maskvote.protocol.votes import append_statistic
 from maskvote.release.threshold import is_statistic_requested
 from maskvote.simulation.attacks.crafting import craft_round_attack
@@ -74,7 +75,11 @@ class SensorDriver:
             cluster.advance_time(end_s)
 
     async def send_reports(self) -> int:
-        """Run the time before the first wakes, which counts for round 1. Return the report count."""
+        """Run the time in which the sensors report, which counts for round 1. Return the report count."""
+        if not self._sensors.report_lead_s:
+            voting_s = (FIRST_VOTE_PERIODS - 1) * self._plan.parameters.round_period_s
+            await self._run_leading_periods(1, self._observed.version.deadline_s - voting_s)
+            return self._sensors.counters["reporting_sensors"]
         end_s = self._cluster.time_s
         self.periods.append(Period(1, end_s - self._sensors.report_lead_s, end_s))
         self._first_period_index = 1
@@ -95,20 +100,9 @@ class SensorDriver:
 
         `pass_deadline` is called while the late votes are sent.
         """
-        availability, start_s, period_s = (
-            self._plan.availability,
-            self._cluster.time_s,
-            self._plan.parameters.round_period_s,
-        )
-        flags = self._adversary.is_attacker * messages.IS_ATTACKER
-        flags |= self._find_tampered_sensors(round_number) * messages.IS_TAMPERED
-        # A round that wakes the fleet lasts many periods, each with its own misses.
-        period_count = max(1, int((deadline_s - start_s) / period_s))
-        for end_s in np.linspace(start_s, deadline_s, period_count + 1)[1:-1].tolist():
-            is_polling = draw_polling_sensors(availability, self._open_period(round_number, end_s))
-            await self._run_until(end_s, flags | is_polling * messages.CAN_WAKE)
-            self._cluster.advance_time(end_s)
-        period_index = self._open_period(round_number, max(start_s, deadline_s))
+        availability, period_s = self._plan.availability, self._plan.parameters.round_period_s
+        flags = await self._run_leading_periods(round_number, deadline_s)
+        period_index = self._open_period(round_number, max(self._cluster.time_s, deadline_s))
         flags |= draw_online_sensors(availability, round_number, attempt) * messages.CAN_WAKE
         flags |= draw_late_sensors(self._plan.scenario, len(flags), period_index) * messages.IS_LATE
         if (early_s := deadline_s - get_early_pass_lead_s(period_s)) > self._cluster.time_s:
@@ -146,6 +140,18 @@ class SensorDriver:
             cluster.advance_time(end_s)
         self._history.append_record(RolloutEnded(time.time(), target.release_number, start_s, cluster.time_s))
         self.schedules[-1].end_s, self.schedules[-1].release = self.periods[-1].end_s, release
+
+    async def _run_leading_periods(self, round_number: int, deadline_s: float) -> NDArray[np.int_]:
+        """Run all but the last period of a round that wakes the fleet. Return the attackers' flags."""
+        flags = self._adversary.is_attacker * messages.IS_ATTACKER
+        flags |= self._find_tampered_sensors(round_number) * messages.IS_TAMPERED
+        start_s = self._cluster.time_s
+        period_count = max(1, int((deadline_s - start_s) / self._plan.parameters.round_period_s))
+        for end_s in np.linspace(start_s, deadline_s, period_count + 1)[1:-1].tolist():
+            is_polling = draw_polling_sensors(self._plan.availability, self._open_period(round_number, end_s))
+            await self._run_until(end_s, flags | is_polling * messages.CAN_WAKE)
+            self._cluster.advance_time(end_s)
+        return flags
 
     def _find_tampered_sensors(self, round_number: int) -> NDArray[np.bool_]:
         """Return bool[N]: the sensors whose vote an attack replaces."""

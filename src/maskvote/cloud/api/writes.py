@@ -4,6 +4,7 @@ import asyncio
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from maskvote.cloud.api.authorization import DISPATCHER_REFUSAL, ROOT_KEY_REFUSAL, ForbiddenError
@@ -28,6 +29,7 @@ from maskvote.cloud.state.commands import (
     RecordRecovery,
     Retrain,
 )
+from maskvote.cloud.state.early_start import MAX_ADDED_SHARE
 from maskvote.cloud.state.operators import ROOT_OPERATOR, Operator
 from maskvote.cloud.state.pair_keys import add_keys
 from maskvote.cloud.state.precomputation import precompute_result
@@ -171,10 +173,19 @@ async def _commit_command(
         # Labels only choose who is invited, so they are no reason to discard votes.
         is_import = isinstance(body.command, ImportLabels)
         may_end_delay = node.is_delayed_without_votes() if is_import else node.get_status().is_delayed
-        is_immediate = body.is_immediate or may_end_delay
+        precedes_contacts = _precedes_contacts(node)
+        is_immediate = body.is_immediate or may_end_delay or (is_import and precedes_contacts)
         effective = msgspec.structs.replace(body, is_immediate=is_immediate)
         now_s = node.host.schedule_clock.get_time_s()
-        change = build_command_change(state, node.anchor, operator, effective, now_s, prepared=prepared)
+        change = build_command_change(
+            state,
+            node.anchor,
+            operator,
+            effective,
+            now_s,
+            prepared=prepared,
+            precedes_contacts=precedes_contacts,
+        )
         return node.field.stages.add_comparison(change)
 
     result = await commit_change(node, build_change)
@@ -187,6 +198,14 @@ async def _commit_command(
     is_dispatch = isinstance(body.command, DispatchCommand)
     alarm_ids = node.dispatch.list_changed_alarms(index) if is_dispatch else msgspec.UNSET
     return CommandResult(body.command_id, index, record.version_number, alarm_ids=alarm_ids)
+
+
+def _precedes_contacts(node: CloudNode) -> bool:
+    """Return whether the open round awaits a long first contact that has hardly begun."""
+    if not (node.state.open_round.is_first_contact and node.reports.is_current):
+        return False
+    times_s = node.reports.contacts.get_rows()["contact_s"]
+    return int(np.count_nonzero(times_s)) <= MAX_ADDED_SHARE * len(times_s)
 
 
 def _require_release_verdict(node: CloudNode) -> None:

@@ -61,8 +61,12 @@ def build_command_change(
     now_s: float,
     is_restore: bool = False,
     prepared: PreparedCommand | None = None,
+    precedes_contacts: bool = False,
 ) -> Change:
-    """Raise InputError if the command is invalid in `state`; nothing has changed then."""
+    """Raise InputError if the command is invalid in `state`; nothing has changed then.
+
+    `precedes_contacts` is that of `build_version_change`.
+    """
     operations = get_operations(state)
     if request.command_id in operations.command_indexes:
         raise RepeatedCommandError(request.command_id, operations.command_indexes[request.command_id])
@@ -100,7 +104,14 @@ def build_command_change(
         topology = part if isinstance(part := parts.get("topology"), Topology) else None
         has_release = is_restore or isinstance(request.command, commands.Restore | commands.ApproveRelease)
         version_parts = build_version_change(
-            state, learning, now_s, fleet, parameters=parameters, topology=topology, has_release=has_release
+            state,
+            learning,
+            now_s,
+            fleet,
+            parameters=parameters,
+            topology=topology,
+            has_release=has_release,
+            precedes_contacts=precedes_contacts,
         ).parts
         parts = {**version_parts, **parts, "learning": version_parts["learning"]}
     parts |= build_start_parts(state, request.command, now_s)

@@ -38,7 +38,7 @@ from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
-from maskvote.protocol.cohorts import add_sleep_limit, create_planner, get_schedule
+from maskvote.protocol.cohorts import add_sleep_limit, choose_label_wait_s, create_planner, get_schedule
 from maskvote.protocol.entries import (
     CommandRecord,
     EntryRecord,
@@ -90,8 +90,8 @@ class OpenRound(msgspec.Struct, frozen=True):
     `missed_share` sums `estimate_missed_share` over the recent changes of the plan for which no round has
     waited. It is not stored while it is 0.
 
-    `keeps_deadline` marks a wait that only `missed_share` has caused. If a command ends the round, the next
-    one inherits the remainder of that wait.
+    `keeps_deadline` marks a wait that only `missed_share` or a long first contact has caused. If a command
+    ends the round, the next one inherits the remainder of that wait. `is_first_contact` marks the latter.
 
     A schedule that waits only for the NextCohort takes its order from `key_index`, which its first version
     has. For `unwoken_s` after the round's first deadline, other sensors may still have a wake from before it.
@@ -103,6 +103,7 @@ class OpenRound(msgspec.Struct, frozen=True):
     keeps_deadline: bool | msgspec.UnsetType = msgspec.UNSET
     key_index: int | msgspec.UnsetType = msgspec.UNSET
     unwoken_s: float | msgspec.UnsetType = msgspec.UNSET
+    is_first_contact: bool | msgspec.UnsetType = msgspec.UNSET
 
     def get_duration_s(self, period_s: float) -> float:
         return period_s + self.wait_s
@@ -459,6 +460,14 @@ def _plan_open_round(
     )
 
 
+def _plan_first_round(planner: Planner, period_s: float) -> OpenRound:
+    """Return the round that lasts while the sensors are switched on."""
+    wait_s, label_wait_s = math.floor(planner.first_contact_s), choose_label_wait_s(planner, period_s)
+    if not label_wait_s:
+        return OpenRound(wait_s=wait_s)
+    return OpenRound(True, wait_s + label_wait_s, keeps_deadline=True, is_first_contact=True)
+
+
 def _fit_rounds(
     state: ClusterState,
     learning: LearningState,
@@ -494,13 +503,15 @@ def build_version_change(
     topology: Topology | None = None,
     has_release: bool = False,
     local_label_share: float | None = None,
+    precedes_contacts: bool = False,
 ) -> Change:
     """Return the change that ends the open round and publishes `learning`.
 
     `fleet` and `parameters` default to the state's next ones, and `topology` to its current one.
     With `closes_round`, `learning` is the result of the open round's votes. With `has_release`, another
     mask's release takes this version's number, so a plan that would end the schedule stays pending.
-    `local_label_share` is that of ReviewState, if the round has measured it.
+    `local_label_share` is that of ReviewState, if the round has measured it. With `precedes_contacts`, hardly
+    any sensor has a wake yet, so the first contacts start again, and no round waits for sleeping sensors.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
     fleet = state.next_fleet if fleet is None else fleet
@@ -553,6 +564,11 @@ def build_version_change(
         _plan_open_round(state, learning, parameters, closes_round, missed_share, early_start.wait_s, now_s),
         parameters.round_period_s,
     )
+    if precedes_contacts and not learning.is_finished:
+        # The leader may not know of all contacts, so the rounds need the turnout of an early start.
+        open_round = _plan_first_round(planner, period_s)
+        unwoken_s = max(0.0, state.cohort.plan.max_sleep_s - open_round.wait_s)
+        open_round = msgspec.structs.replace(open_round, unwoken_s=unwoken_s or msgspec.UNSET)
     grid_s = now_s - math.remainder(now_s - state.version.deadline_s, state.parameters.round_period_s)
     start_s = grid_s if closes_round and abs(now_s - grid_s) <= MAX_GRID_LAG_PERIODS * period_s else now_s
     deadline_s = round(
@@ -581,7 +597,7 @@ def build_genesis_content(
         parameters.settings, initial_state or initialize_state(parameters.settings, trusted)
     )
     planner = create_planner(parameters.settings, parameters.radio, fleet, topology.districts)
-    open_round = OpenRound(wait_s=math.floor(planner.first_contact_s))
+    open_round = _plan_first_round(planner, parameters.round_period_s)
     version = _build_version(0, learning, fleet, now_s + open_round.get_duration_s(parameters.round_period_s))
     version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
     parts = {

@@ -65,7 +65,10 @@ class _InterceptedAgent(SensorAgent):
 
 
 class SimulatedSensor:
-    """It powers on at `boot_time_s`. While it is in `context.held_sensors`, `payload` can be replaced."""
+    """It powers on at `boot_time_s`. While it is in `context.held_sensors`, `payload` can be replaced.
+
+    `unreported_counts` is its row of FleetData.label_counts, until a gateway has acknowledged those clips.
+    """
 
     __slots__ = (
         "_context",
@@ -79,6 +82,7 @@ class SimulatedSensor:
         "index",
         "payload",
         "position",
+        "unreported_counts",
     )
 
     def __init__(
@@ -89,16 +93,16 @@ class SimulatedSensor:
         self._transceiver = Transceiver(index, lane, self.clock)
         self.payload, self._reboot_count = b"", 0
         self._is_reporting = False
+        self.unreported_counts: NDArray[np.int64] | None = None
         self.clock.call_at(boot_time_s, self._boot_agent)
 
     def has_flag(self, flag: int) -> bool:
         return bool(self._context.period.flags[self.position] & flag)
 
-    def report_clips(self, label_counts: NDArray[np.int64]) -> None:
+    def report_clips(self) -> None:
         """Boot early and report the clips, since the cloud labels only batches that it has."""
         self._create_agent()
         self._is_reporting = True
-        add_labelled_batches(self.agent.journal, label_counts)
         self._send_reports()
 
     def schedule_reboot(self, time_s: float) -> None:
@@ -106,12 +110,12 @@ class SimulatedSensor:
         self.clock.call_at(time_s + self._lane.medium.rng.uniform(0, MAX_BOOT_DURATION_S), self._reboot_agent)
 
     def start_fetch(self, on_done: DoneCallback) -> None:
-        """A sensor that misses a wake sends nothing, and wakes one period later."""
+        """A missed wake sends nothing, and is repeated one period later. No first report is missed."""
         self.agent.is_abstaining, self.agent.review.has_clips = (
             self._is_abstaining(False),
             not self._is_abstaining(True),
         )
-        if not self.has_flag(messages.CAN_WAKE):
+        if self.unreported_counts is None and not self.has_flag(messages.CAN_WAKE):
             self._context.on_wake_end(self, False)
             self._call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:
@@ -134,10 +138,14 @@ class SimulatedSensor:
         SensorAgent.submit_vote(self.agent, payload, on_done)
 
     def _send_reports(self) -> None:
-        if not self.agent.reporter.has_new_batches():
-            self.agent.host.counters["reporting_sensors"] += 1
-        elif self._is_reporting:
+        self._count_report()
+        if self.unreported_counts is not None and self._is_reporting:
             self.agent.send_reports(self._schedule_reports)
+
+    def _count_report(self) -> None:
+        if self.unreported_counts is not None and not self.agent.reporter.has_new_batches():
+            self.unreported_counts = None
+            self.agent.host.counters["reporting_sensors"] += 1
 
     def _schedule_reports(self) -> None:
         self.clock.call_later(REPORT_RETRY_INTERVAL_S, self._send_reports)
@@ -152,6 +160,8 @@ class SimulatedSensor:
             host, config, context.enrollment, self._transceiver.send_datagram, boot=_BOOT
         )
         self.agent.sensor, self._transceiver.receiver = self, self.agent
+        if self.unreported_counts is not None and not self.agent.journal.next_number:
+            add_labelled_batches(self.agent.journal, self.unreported_counts)
         if self._lane.medium.environment.radio.broadcast:
             self.agent.listener.receiver = BroadcastReceiver(self.index, self._lane, self.clock)
 
@@ -198,4 +208,5 @@ class SimulatedSensor:
     def _handle_wake_end(self, result: WakeResult) -> None:
         if result is WakeResult.LISTENED:
             return self._context.on_window_end(self)
+        self._count_report()
         self._context.on_wake_end(self, result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET))
