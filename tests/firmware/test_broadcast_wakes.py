@@ -24,15 +24,15 @@ class ListeningSensor(ListeningLayers):
         )
         assert self.start("maskvote_start_sensor") is Status.OK
 
-    def run_until_release(self):
+    def run_until_release(self, number=1):
         clock = self.network.clock
         while True:
-            assert clock.time_s < 2 * POLL_INTERVAL_S
+            assert clock.time_s < 2 * number * POLL_INTERVAL_S
             if not self.call("maskvote_get_sleep_ms"):
                 assert self.call("maskvote_run_wake") == Status.OK
             if self.receiver.start_s is not None:
                 self.receiver.stop_listening()
-            if self.call("maskvote_get_release_number"):
+            if self.call("maskvote_get_release_number") >= number:
                 return
             power_off_ms = self.call("maskvote_prepare_power_off")
             clock.advance_time((power_off_ms or self.call("maskvote_get_sleep_ms")) / 1000)
@@ -79,6 +79,25 @@ def test_both_sensors_receive_it_at_the_same_cost(datagram_bytes, loss_rate, del
     unicast_bytes = count_unicast_bytes(network, sensor.sensor_index)
     assert unicast_bytes == pytest.approx(count_unicast_bytes(network, agent.sensor_index), abs=16)
     assert sensor.call("probe_get_used_bytes", 0) >= unicast_bytes + listening_s * 20000 / 8
+
+
+@pytest.mark.parametrize("can_hear_windows", [False, True])
+def test_a_later_release_is_coded_against_the_held_one(can_hear_windows):
+    network = (sensor := ListeningSensor(can_power_off=True)).network
+    network.alter_frame = lambda data: [data] * can_hear_windows
+    network.end_schedule()
+    network.publish_release()
+    costs = []
+    for number in (1, 2):
+        sensor.run_until_release(number)
+        assert sensor.load_levels(ModelKind.RELEASE) == network.release.publication.levels
+        listening_s, unicast_bytes = (
+            sensor.receiver.sum_listening_s(),
+            count_unicast_bytes(network, sensor.sensor_index),
+        )
+        costs.append((listening_s if can_hear_windows else unicast_bytes) - sum(costs))
+        network.publish_similar_release()
+    assert 0 < costs[1] < 0.5 * costs[0]
 
 
 def test_a_board_whose_counter_restarts_downloads_it():

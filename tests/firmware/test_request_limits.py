@@ -111,7 +111,7 @@ def test_each_boot_gets_the_release_and_delivers_its_batch_within_the_datagram_l
     )
     network.version = replace(network.version, number=first_number)
     sensor = sensor_type(network, max_datagram_bytes=rng.choice([limit_bytes, 1024]), seconds_per_hour=200)
-    batch_numbers = collect_batch_numbers(network.gateways[0])
+    primary_numbers, standby_numbers = map(collect_batch_numbers, network.gateways.values())
     for _ in range(BOOT_COUNT):
         network.commit_round([])
         network.publish_release()
@@ -123,7 +123,7 @@ def test_each_boot_gets_the_release_and_delivers_its_batch_within_the_datagram_l
         network.get_delays = lambda _: [LATENCY_S]
         sensor.run_wake()
         assert sensor.get_release_number() == number
-    assert batch_numbers == set(range(BOOT_COUNT))
+    assert primary_numbers | standby_numbers == set(range(BOOT_COUNT))  # A loss can cause a failover.
     assert max(len(item.data) for item in network.transmissions) <= limit_bytes
     for gateway in network.gateways.values():
         assert not any(gateway.host.counters[name] for name in SIZE_AND_FORMAT_COUNTERS)

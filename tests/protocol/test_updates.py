@@ -58,6 +58,20 @@ def test_versions_and_releases_round_trip_whichever_bases_the_gateway_has(
     assert updates.decode_release(data, SETTINGS, (genesis, held), KEY_SET) == release
 
 
+@SEEDED
+@given(UINT32, st.booleans(), st.integers(0, 7), st.integers(0, 8))
+def test_the_shortest_coding_of_a_release_round_trips(seed, is_binary, known_bases, changed_count):
+    genesis, held, levels = draw_levels(seed)
+    levels = draw_mask(levels) if is_binary else levels
+    held_release = draw_mask(held)[:changed_count] + levels[changed_count:]
+    known = [base if known_bases >> i & 1 else None for i, base in enumerate((genesis, held, held_release))]
+    release = certify_release(Release(1, Publication(levels, 1, 0.5)), KEY_SET)
+    data = updates.encode_shortest_release(release, SETTINGS, tuple(known[:2]), known[2])
+    assert updates.decode_release(data, SETTINGS, (genesis, held), KEY_SET, held_release) == release
+    assert len(data) <= len(updates.encode_release(release, SETTINGS, (known[0], None)))
+    assert known[2] or not updates.is_release_delta(data)
+
+
 @pytest.mark.parametrize("kind", ["version", "release"])
 def test_no_altered_or_truncated_update_verifies_with_other_content(kind):
     *bases, levels = draw_levels(1)

@@ -82,6 +82,15 @@ class BroadcastNetwork(RadioNetwork):
         self.release = Release(self.version.number, Publication(levels, 1, 0.5), NOVELTY)
         self.publish_state()
 
+    def publish_similar_release(self, flipped_share=0.01):
+        """End a schedule, if one runs, with a release that differs from the last in few weights."""
+        levels = bytes(
+            TOP_LEVEL - level if self.random.random() < flipped_share else level
+            for level in self.release.publication.levels
+        )
+        self.release = Release(self.version.number + 1, Publication(levels, 1, 0.5), NOVELTY)
+        self.commit_round(is_training=False)
+
     def _build_assignment(self, index):
         levels = self.enrollment.genesis.publication.levels
         return replace(super()._build_assignment(index), genesis_levels=levels)

@@ -7,14 +7,16 @@ from msgspec.structs import replace
 from maskvote.gateway.broadcast_announcer import BroadcastAnnouncer
 from maskvote.gateway.broadcast_object import encode_release_object
 from maskvote.gateway.broadcast_windows import WINDOW_TABLE
+from maskvote.gateway.wakes import WakePlanner
 from maskvote.model.clips import LabelledClips
 from maskvote.model.settings import MAX_WIDTH, create_settings
 from maskvote.protocol import broadcasts
 from maskvote.protocol.broadcasts import Beacon, Fragment, decode_frame, encode_frame
 from maskvote.protocol.erasure_code import compute_layout, encode_fragments
-from maskvote.protocol.sensor_messages import Section
+from maskvote.protocol.sensor_messages import FetchRequest, Section
 from maskvote.protocol.updates import THRESHOLD
 from maskvote.training.plan import Planner, Schedule, describe_plan
+from maskvote.training.plan_broadcast import ROLLOUT_WINDOW_COUNT
 from maskvote.training.plan_radio import estimate_airtimes
 from tests.sensor.broadcast_harness import NOVELTY, PERIOD_S, POLL_INTERVAL_S, BroadcastNetwork, Receiver
 from tests.sensor.device_harness import record_nights
@@ -79,6 +81,58 @@ def test_announced_sensors_get_the_release_without_a_fetch(datagram_bytes, loss_
     contact = network.gateways[0].node.intake.reports.contacts.rows[agents[0].sensor_index]
     assert np.frombuffer(contact, "<u4")[2] == network.release.number
     assert network.frames[-1][0] < 13 * PERIOD_S
+
+
+@pytest.mark.parametrize("faded_kind", [Beacon, Fragment])
+def test_a_fade_costs_no_window(faded_kind):
+    network = BroadcastNetwork()
+    agent, fade_starts_s = network.start_listener(), []
+
+    def drop_faded_frame(data):
+        if isinstance(decode_frame(data), faded_kind) and agent.listener.receiver.start_s is not None:
+            fade_starts_s.append(network.clock.time_s)
+            return [data] * (network.clock.time_s > fade_starts_s[0] + 0.35)
+        return [data]
+
+    network.alter_frame = drop_faded_frame
+    network.end_schedule()
+    network.publish_release()
+    network.clock.advance_time(agent.listener.get_window_time_s() - network.clock.time_s + 5)
+    assert agent.release == network.release
+
+
+def test_only_the_first_silent_window_extends_the_beacon_timeout():
+    network = BroadcastNetwork()
+    agent = network.start_listener()
+    network.alter_frame = lambda _: []
+    network.clock.advance_time(12 * PERIOD_S)
+    durations_s = [duration_s for _, duration_s in agent.listener.receiver.intervals]
+    assert durations_s == pytest.approx([0.54, 0.19, 0.19, 0.19], abs=0.01)
+
+
+@pytest.mark.parametrize(("poll_interval_s", "is_delayed"), [(POLL_INTERVAL_S, True), (1500, False)])
+def test_an_early_poll_waits_for_the_windows_if_the_gateway_has_spare_airtime(poll_interval_s, is_delayed):
+    radio = {"poll_interval_s": poll_interval_s, "gateway_duty_cycle": 0.1}
+    network = BroadcastNetwork(radio=radio, broadcast_interval_s=PERIOD_S)
+    listening, downloading = (network.boot_sensor(index) for index in network.idle_sensors[:-3:-1])
+    listening.listener.receiver = Receiver(network)
+    for agent in (listening, downloading):
+        network.run_operation(agent.fetch)
+    assert downloading.next_wake_s < 3 * PERIOD_S
+    delay_s = listening.next_wake_s - downloading.next_wake_s
+    assert delay_s == pytest.approx(is_delayed * ROLLOUT_WINDOW_COUNT * PERIOD_S, abs=PERIOD_S / 2)
+
+
+def test_no_wake_for_a_vote_waits_for_windows():
+    network = BroadcastNetwork()
+    intake = network.gateways[0].node.intake
+    planner, request = WakePlanner(intake), FetchRequest(0, supports_sections=True, prefers_broadcast=True)
+    announcer, vote_count = BroadcastAnnouncer(intake, planner), 0
+    for index in network.roster:
+        if not (plan := planner.plan_wake(index, False, False)).is_poll:
+            assert announcer.plan_wake(index, request, False, False)[0] == plan
+            vote_count += plan.sleep_s > intake.get_remaining_s()
+    assert vote_count
 
 
 def test_a_late_release_postpones_its_windows():

@@ -11,7 +11,9 @@ from maskvote.protocol.sensor_messages import Section, encode_sections
 from maskvote.training.plan_broadcast import FRAGMENT_REDUNDANCY, compute_window_share
 
 MIN_DURATION_LIMIT_S = 1.0  # of a window's fragments, also with a short broadcast_interval_s
-SPARE_FRAGMENT_COUNT = 1  # per block and window, beyond FRAGMENT_REDUNDANCY
+# Beyond FRAGMENT_REDUNDANCY, a window has fragments for a fade of this length, and at least one per block.
+# They cost a sensor nothing, since it stops at the last one that it needs.
+SPARE_DURATION_S, MAX_SPARE_COUNT = 0.3, 8
 
 
 class EncodedRelease(NamedTuple):
@@ -23,12 +25,15 @@ class EncodedRelease(NamedTuple):
     spacing_s: float
 
 
-def encode_release_object(intake: VoteIntake, interval_s: int) -> EncodedRelease:
-    """The object is the same for every audience, since announcements have its checks."""
+def encode_release_object(intake: VoteIntake, interval_s: int, base_release: int = 0) -> EncodedRelease:
+    """The object depends only on `base_release`, its audience's held release or 0: announcements have its
+    checks.
+    """
     release, radio = intake.release, intake.duty_cycle.radio
     assert release is not None
-    bases = intake.get_levels(0), None
-    sections = {Section.RELEASE: updates.encode_release(release, intake.parameters.settings, bases)}
+    bases, release_base = (intake.get_levels(0), None), intake.release_bases.get_levels(base_release)
+    settings = intake.parameters.settings
+    sections = {Section.RELEASE: updates.encode_shortest_release(release, settings, bases, release_base)}
     if release.key_set.generation:
         sections[Section.KEY_SET] = updates.encode_key_set(release.key_set)
     data = encode_sections(sections)
@@ -36,8 +41,9 @@ def encode_release_object(intake: VoteIntake, interval_s: int) -> EncodedRelease
     layout = select_layout(len(data), datagram_bytes - FRAGMENT_OVERHEAD_BYTES)
     frame_bytes = layout.fragment_size_bytes + FRAGMENT_OVERHEAD_BYTES
     spacing_s = broadcasts.compute_spacing_s(frame_bytes, radio.bits_per_second)
+    spare_count = min(math.ceil(SPARE_DURATION_S / spacing_s / layout.block_count), MAX_SPARE_COUNT)
     fragment_count = min(
-        layout.block_count * (math.ceil(FRAGMENT_REDUNDANCY * layout.source_count) + SPARE_FRAGMENT_COUNT),
+        layout.block_count * (math.ceil(FRAGMENT_REDUNDANCY * layout.source_count) + spare_count),
         math.ceil(max(MIN_DURATION_LIMIT_S, compute_window_share(radio) * interval_s) / spacing_s),
     )
     object_id = broadcasts.compute_object_id(data)

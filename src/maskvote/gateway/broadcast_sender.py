@@ -34,7 +34,8 @@ class WindowBuilder:
 
     def __init__(self, intake: VoteIntake) -> None:
         self._intake, self._windows = intake, intake.broadcast_windows
-        self._next_index = self._message_id = 0
+        self._next_indexes = {False: 0, True: 0}  # by whether the audience has a base release
+        self._message_id = 0
 
     def take_frames(self) -> list[TimedFrame]:
         """Remove the next window, and return its beacons and fragments."""
@@ -83,12 +84,14 @@ class WindowBuilder:
             return 0
         interval_s = get_window_interval_s(intake)
         backoff_s = interval_s * (1 + count // POSTPONEMENTS_PER_STEP)
-        first_s = max(self._windows.find_window_s(delay_s, interval_s), window_s + backoff_s)
+        grid_s = self._windows.find_window_s(delay_s, interval_s, bool(audience.base_release))
+        first_s = max(grid_s, window_s + backoff_s)
         if first_s - window_s > MAX_SLEEP_S:
             return 0
         later = replace(audience, postponement_count=count + 1)
         if intake.release is not None:  # The audience's remaining windows deliver it.
-            later = replace(later, held_release=intake.release.release.number)
+            number = intake.release.release.number
+            later = replace(later, held_release=number, base_release=number if later.base_release else 0)
         self._windows.add_windows(first_s, interval_s, broadcasts.WINDOW_COUNT, later)
         return first_s - window_s
 
@@ -96,9 +99,11 @@ class WindowBuilder:
         intake, release = self._intake, self._intake.release
         if release is None or release.release.number <= audience.held_release or self._may_be_withdrawn():
             return None, []
-        content, data, count, _ = encode_release_object(intake, get_window_interval_s(intake))
-        indexes = [(self._next_index + i) % (ROW_COUNT * content.layout.block_count) for i in range(count)]
-        self._next_index, fragments = indexes[-1] + 1, encode_fragments(data, content.layout)
+        interval_s = get_window_interval_s(intake)
+        content, data, count, _ = encode_release_object(intake, interval_s, audience.base_release)
+        has_base, index_count = bool(audience.base_release), ROW_COUNT * content.layout.block_count
+        indexes = [(self._next_indexes[has_base] + i) % index_count for i in range(count)]
+        self._next_indexes[has_base], fragments = indexes[-1] + 1, encode_fragments(data, content.layout)
         return content, [self._encode_frame(Fragment(content.object_id, i, fragments[i])) for i in indexes]
 
     def _may_be_withdrawn(self) -> bool:

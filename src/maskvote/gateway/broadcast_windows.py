@@ -15,21 +15,28 @@ from maskvote.training.plan_radio import RadioSettings
 
 WINDOW_TABLE = "broadcast_windows"
 MAX_RELATIVE_DRIFT = 50e-6  # between the clocks of a sensor and its gateway
+# Half of such an interval holds two guards, and fragments for the largest window share of 9%.
+MIN_SPLIT_INTERVAL_GUARDS = 6
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Its multiples spread the windows of neighboring gateways evenly.
 
 
 class Audience(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The sensors that wait for one window: the earliest announcement, and the lowest release held."""
+    """The sensors that wait for one window: the earliest announcement, and the lowest release held.
+
+    If `base_release` is not 0, all of them hold that release, and can decode a later one against it.
+    """
 
     announced_s: int
     held_release: int
     postponement_count: int = 0
+    base_release: int = 0
 
     def merge_audience(self, other: "Audience") -> "Audience":
         return Audience(
             min(self.announced_s, other.announced_s),
             min(self.held_release, other.held_release),
             min(self.postponement_count, other.postponement_count),
+            self.base_release if self.base_release == other.base_release else 0,
         )
 
 
@@ -60,9 +67,15 @@ class BroadcastWindows:
     def get_time_s(self) -> float:
         return self._host.duration_clock.get_time_s() + self.offset_s
 
-    def find_window_s(self, delay_s: float, interval_s: int) -> int:
-        """Return the first time on this gateway's grid whose beacons start at least `delay_s` from now."""
+    def find_window_s(self, delay_s: float, interval_s: int, has_base: bool) -> int:
+        """Return the first time on this gateway's grid whose beacons start at least `delay_s` from now.
+
+        Audiences with a base release have a second grid halfway between, unless windows could then overlap.
+        """
         phase_s = int(self.gateway_index * _GOLDEN_RATIO % 1 * interval_s)
+        max_guard_s = self.config.broadcast_guard_s + MAX_RELATIVE_DRIFT * MAX_SLEEP_S
+        if has_base and interval_s >= MIN_SPLIT_INTERVAL_GUARDS * max_guard_s:
+            phase_s += interval_s // 2
         earliest_s = max(self.get_time_s() + delay_s + self.config.broadcast_guard_s, self._last_window_s + 1)
         return phase_s + interval_s * math.ceil((earliest_s - phase_s) / interval_s)
 

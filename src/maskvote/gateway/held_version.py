@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from maskvote.gateway import storage
+from maskvote.gateway.release_bases import ReleaseBases
 from maskvote.gateway.review_service import ReviewService
 from maskvote.gateway.storage import ASSIGNMENT_TABLE, LEVELS_TABLE, RELEASE_TABLE, ROUND_TABLE, HeldRound
 from maskvote.protocol.backhaul_messages import Assignment, CohortPosition, RoundKey, RoundUpdate
@@ -29,6 +30,7 @@ class HeldVersion:
         self._host, self._anchor = host, anchor
         self.assignment = storage.load_row(host, ASSIGNMENT_TABLE, Assignment)
         self.release = storage.load_row(host, RELEASE_TABLE, CertifiedRelease)
+        self.release_bases = ReleaseBases(self.release)
         self.stage: Stage | None = None
         self.staged_release: CertifiedRelease | None = None  # It may outlast its stage.
         self.deltas: dict[int, bytes] = {}
@@ -91,6 +93,7 @@ class HeldVersion:
         if (version := update.certified.version).number >= self.key.round_number:
             self.deltas = {}
         self.stage, self.staged_release = update.stage, update.staged_release or self.staged_release
+        self.release_bases.record_releases(self.release, self.staged_release)
         staged_number = max(self.staged_number, update.stage.release_number if update.stage else 0)
         self._set_round(
             HeldRound(

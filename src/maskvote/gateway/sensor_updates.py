@@ -67,6 +67,7 @@ class UpdateCache:
     def build_fetch_reply(self, sensor_index: int, request: FetchRequest) -> tuple[bytes, Update]:
         """Return the encoded reply and the update in it."""
         report_sections = self._intake.reports.handle_fetch(sensor_index, request)
+        request = self._limit_deltas(sensor_index, request)
         if request.is_query:
             return self._build_query_reply(request, report_sections)
         intake, version = self._intake, self._intake.certified.version
@@ -124,6 +125,7 @@ class UpdateCache:
         The sleep is short, because the partner may hold a later release, or an invitation.
         """
         intake, period_s = self._intake, self._intake.parameters.round_period_s
+        request = self._limit_deltas(sensor_index, request)
         if request.is_query or not (sections := self.build_model_sections(request, False, True)):
             return None
         plan = self._planner.plan_wake(sensor_index, False, True)
@@ -147,7 +149,7 @@ class UpdateCache:
     def _encode_models(
         self, request: FetchRequest, includes_version: bool, release: CertifiedRelease | None
     ) -> dict[Section, bytes]:
-        certified, sections = self._intake.certified, {}
+        intake, certified, sections = self._intake, self._intake.certified, {}
         base_number = request.held_version
         if includes_version and base_number < certified.version.number:
             sections[Section.VERSION], base_number = (
@@ -159,9 +161,12 @@ class UpdateCache:
             and release.release.number > request.held_release
             and release.key_set.generation == certified.key_set.generation
         ):
-            bases = self._intake.get_levels(0), self._intake.get_levels(base_number)
-            sections[Section.RELEASE] = updates.encode_release(
-                release, self._intake.parameters.settings, bases
+            bases = intake.get_levels(0), intake.get_levels(base_number)
+            release_base = None
+            if request.supports_release_base:
+                release_base = intake.release_bases.get_levels(request.held_release)
+            sections[Section.RELEASE] = updates.encode_shortest_release(
+                release, intake.parameters.settings, bases, release_base
             )
         if sections and request.key_generation != certified.key_set.generation:
             sections[Section.KEY_SET] = updates.encode_key_set(certified.key_set)
@@ -176,14 +181,26 @@ class UpdateCache:
     def find_update(self, sensor_index: int, request: FetchRequest, etag: bytes) -> Update | None:
         """Models and shared clips are the same at both gateways, so their download survives a failover."""
         release = self._intake.find_staged_release(sensor_index, request.held_release) or self._intake.release
+        # A resumed request does not say how its first block was coded.
+        requests = [replace(request, supports_release_base=flag) for flag in (True, False)]
         candidates = (
-            Update(messages.encode_sections(self._encode_models(request, *included) | review))
+            Update(messages.encode_sections(self._encode_models(variant, *included) | review))
+            for variant in requests
             for review in ({}, self._build_review_sections(sensor_index, request))
             for included in ((True, release), (True, None), (False, release))
         )
         return self._pinned.get(etag) or next(
             (item for item in candidates if item.data and item.etag == etag), None
         )
+
+    def _limit_deltas(self, sensor_index: int, request: FetchRequest) -> FetchRequest:
+        """Withdraw the base of a sensor whose deltas have failed, and of a query, which counts no offer."""
+        if request.supports_release_base and (
+            request.is_query
+            or self._intake.release_bases.has_exhausted_offers(sensor_index, request.held_release)
+        ):
+            return replace(request, supports_release_base=False)
+        return request
 
     def _defer_vote(self, sensor_index: int, sections: dict[Section, bytes], plan: WakePlan) -> float:
         """Return the sleep of a voter whose download has to wait, or 0."""
@@ -206,6 +223,8 @@ class UpdateCache:
     ) -> tuple[bytes, Update]:
         """Add the outcomes that `request` asks for."""
         intake = self._intake
+        if updates.is_release_delta(sections.get(Section.RELEASE, b"")):
+            intake.release_bases.record_offer(sensor_index, request.held_release)
         if request.acknowledged_round:
             reply = replace(reply, outcome=intake.resolve_outcome(sensor_index, request.acknowledged_round))
         if request.unlogged_round:

@@ -42,6 +42,7 @@ class VoteIntake:
     def __init__(self, host: Host, config: GatewayConfig, identity: Identity, held: HeldVersion) -> None:
         self.host, self.generation, self._held = host, identity.generation, held
         self.is_serving, self.review = False, held.review
+        self.release_bases = held.release_bases
         self.attempt = 0
         self.schedule: RoundSchedule | None = None
         self._revoked_declarations: dict[int, set[int]] = {}  # the rounds, by sensor

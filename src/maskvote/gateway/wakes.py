@@ -50,12 +50,16 @@ _PARTICIPATIONS = {VoteStatus.RECEIVED: Participation.RECEIVED, VoteStatus.SAVED
 
 
 class WakePlan(NamedTuple):
-    """`retry_periods` is the time between attempts if the next wake reaches no gateway."""
+    """`retry_periods` is the time between attempts if the next wake reaches no gateway.
+
+    `is_poll`: no round needs the next wake, so it may be delayed.
+    """
 
     participation: Participation
     sleep_s: float
     retry_periods: int
     includes_release: bool
+    is_poll: bool = False
 
 
 class WakePlanner:
@@ -85,6 +89,7 @@ class WakePlanner:
         remaining_s = intake.get_remaining_s()
         is_voting = participation is not Participation.NOT_INVITED
         sleep_s, retry_periods = self._find_vote_sleep_s(district, position, is_voting, remaining_s), 1
+        is_poll = sleep_s is None
         if sleep_s is None:
             sleep_s = self._compute_poll_sleep_s(district, position, remaining_s)
             retry_s = max(
@@ -100,7 +105,7 @@ class WakePlanner:
         intake.admission.observe_period(now_s, now_s + period_s - -remaining_s % period_s, period_s)
         intake.admission.observe_plan(plan)
         if not lacks_release or intake.admission.admit_download(sensor_index, now_s):
-            return WakePlan(participation, sleep_s, retry_periods, lacks_release)
+            return WakePlan(participation, sleep_s, retry_periods, lacks_release, is_poll)
         intake.host.counters["releases_deferred"] += 1
         duration_s = self._slots.duration_s
         slots_end_s = now_s + duration_s - -self._compute_first_slot_s(remaining_s) % plan.poll_interval_s

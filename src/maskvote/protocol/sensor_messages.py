@@ -57,7 +57,7 @@ VOTE_STATUS_CODES = {
 _INTEGER_FLAGS = (0x01, 0x02, 0x40, 0x80, 0x04, 0x08)  # in the order of FetchRequest's integers
 _ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG, _VERSION_FLAG = 0x10, 0x20, 0x100, 0x200
 _USAGE_FLAG, _BROADCAST_FLAG, _QUERY_FLAG = 0x400, 0x800, 0x1000
-_SECTIONS_FLAG, _LAST_RESORT_FLAG, _REQUEST_FLAG_COUNT = 0x2000, 0x4000, 15
+_SECTIONS_FLAG, _LAST_RESORT_FLAG, _RELEASE_BASE_FLAG, _REQUEST_FLAG_COUNT = 0x2000, 0x4000, 0x8000, 16
 _KINDS_PER_GROUP = 8  # A zero byte starts the next group of section kinds.
 
 _Kind = TypeVar("_Kind", bound=IntEnum)
@@ -134,6 +134,8 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     prefers_broadcast: bool = False  # implies `supports_sections`; 0.3.0 gave its flag another meaning
     supports_sections: bool = False  # of kind 8 or higher, for the rest of the session; `sections` implies it
     sections: dict[RequestSection, bytes] = {}
+    # It decodes a release against the held one. It is sent only with `specification`, for the session.
+    supports_release_base: bool = False
 
 
 class FetchReply(msgspec.Struct, frozen=True, gc=False):
@@ -264,6 +266,7 @@ def encode_fetch_request(request: FetchRequest) -> bytes:
         | request.prefers_broadcast * _BROADCAST_FLAG
         | request.is_last_resort * _LAST_RESORT_FLAG
         | bool(request.specification) * _SPECIFICATION_FLAG
+        | bool(request.specification and request.supports_release_base) * _RELEASE_BASE_FLAG
         | bool(request.supports_sections or request.sections or request.prefers_broadcast) * _SECTIONS_FLAG
     )
     fields = encode_varints(flags, *filter(None, integers)) if flags else b""
@@ -291,6 +294,7 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
         specification=specification,
         supports_sections=bool(flags & _SECTIONS_FLAG),
         sections=sections,
+        supports_release_base=bool(flags & _RELEASE_BASE_FLAG and specification),
     )
 
 

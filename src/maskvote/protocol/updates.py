@@ -2,7 +2,7 @@
 
 Hashes are not sent: the sensor computes them to check the signatures. Decoders raise ValueError.
 Levels are coded against one of two `bases`: the levels of version 0, which every sensor is enrolled with, or
-those of its held version. A gateway may lack either.
+those of its held version. A gateway may lack either. A release can also be coded against the held release.
 """
 
 import struct
@@ -16,7 +16,7 @@ from maskvote.protocol.releases import CertifiedRelease, Release
 from maskvote.protocol.varints import PayloadReader, encode_varint, encode_varints
 from maskvote.protocol.versions import Certificate, CertifiedVersion, Version
 
-HELD_BASE_FLAG, _TRAINING_FLAG = 0x04, 0x08
+HELD_BASE_FLAG, _TRAINING_FLAG, RELEASE_BASE_FLAG = 0x04, 0x08, 0x20
 _SIGNER_PAIRS = ((1, 2), (0, 2), (0, 1))  # by the cloud node that did not sign
 _PUBLIC_KEY_SIZE_BYTES = 32
 THRESHOLD = struct.Struct(">e")
@@ -83,27 +83,66 @@ def encode_release(
     certified: CertifiedRelease, settings: TrainingSettings, bases: tuple[bytes | None, bytes | None]
 ) -> bytes:
     """The held version is the one in the same reply, if there is one."""
-    release, publication = certified.release, certified.release.publication
     has_held_base = bool(bases[1])
+    return _encode_release(certified, settings, bases[has_held_base], has_held_base * HELD_BASE_FLAG)
+
+
+@lru_cache(maxsize=16)
+def encode_release_delta(
+    certified: CertifiedRelease, settings: TrainingSettings, release_base: bytes
+) -> bytes:
+    """`release_base` has the levels of the release that the sensor holds."""
+    return _encode_release(certified, settings, release_base, RELEASE_BASE_FLAG)
+
+
+def encode_shortest_release(
+    certified: CertifiedRelease,
+    settings: TrainingSettings,
+    bases: tuple[bytes | None, bytes | None],
+    release_base: bytes | None,
+) -> bytes:
+    """Select among the bases that are not None. A tie goes to version 0, and then to the held version."""
+    codes = [encode_release(certified, settings, (bases[0], None))]
+    if bases[1] and bases[1] != bases[0]:
+        codes.append(encode_release(certified, settings, bases))
+    if release_base:
+        codes.append(encode_release_delta(certified, settings, release_base))
+    return min(codes, key=len)
+
+
+def is_release_delta(data: bytes) -> bool:
+    """Whether the release section `data` is coded against the held release."""
+    return bool(data and data[0] & RELEASE_BASE_FLAG)
+
+
+def _encode_release(
+    certified: CertifiedRelease, settings: TrainingSettings, base: bytes | None, flags: int
+) -> bytes:
+    release, publication = certified.release, certified.release.publication
     return (
-        encode_certificate(certified.certificate, has_held_base * HELD_BASE_FLAG)
+        encode_certificate(certified.certificate, flags)
         + encode_varints(release.number, publication.step, len(release.novelty))
         + release.novelty
         + THRESHOLD.pack(publication.threshold)
-        + model_codec.encode_release_levels(settings, publication.levels, bases[has_held_base])
+        + model_codec.encode_release_levels(settings, publication.levels, base)
     )
 
 
 @lru_cache(maxsize=64)
 def decode_release(
-    data: bytes, settings: TrainingSettings, bases: tuple[bytes, bytes], key_set: KeySet
+    data: bytes,
+    settings: TrainingSettings,
+    bases: tuple[bytes, bytes],
+    key_set: KeySet,
+    release_base: bytes | None = None,
 ) -> CertifiedRelease:
+    """`release_base` has the levels of the held release. Version 0 stands in for a missing one."""
     reader = PayloadReader(data)
-    certificate, flags = read_certificate(reader, key_set, HELD_BASE_FLAG)
+    certificate, flags = read_certificate(reader, key_set, HELD_BASE_FLAG | RELEASE_BASE_FLAG)
     number, step, novelty_size_bytes = map(reader.read_varint, (32, 32, 16))
     novelty = reader.read_bytes(novelty_size_bytes)
     (threshold,) = THRESHOLD.unpack(reader.read_bytes(THRESHOLD.size))
-    base = bases[bool(flags & HELD_BASE_FLAG)]
+    base = (release_base or bases[0]) if flags & RELEASE_BASE_FLAG else bases[bool(flags & HELD_BASE_FLAG)]
     publication = Publication(
         model_codec.decode_release_levels(settings, reader.read_rest(), base), step, threshold
     )

@@ -31,6 +31,9 @@ from maskvote.sensor.wake_timing import WakeTiming
 # An announcement's allowance pays for this many objects of one bit per weight and of these further bytes.
 ALLOWED_OBJECT_COUNT, OBJECT_OVERHEAD_BYTES = 3, 512
 MAX_SILENT_WINDOW_COUNT = 4
+# A fade can outlast the beacon timeout, and then costs a whole interval. After a silent window the gateway is
+# more likely to be down, so only other windows extend the timeout.
+FIRST_TIMEOUT_FACTOR = 3
 CHECKED_ALLOWANCE_FACTOR = 3  # Without beacons, a sensor also listens to the guard time.
 FINAL_WINDOW_COUNT = 2  # In these, no time is left to find out whether the beacons are forged.
 MAX_LATENESS_S = 1.0  # A later sensor, as after a long wake, skips the window.
@@ -157,7 +160,7 @@ class BroadcastListener:
             partial(self._end_window, plan, reservation, on_done),
             plan.checks,
         )
-        start: Callable[[], None] = reception.start
+        start: Callable[[], None] = partial(reception.start, 1 if plan.silent_count else FIRST_TIMEOUT_FACTOR)
         if plan.checks is not None and plan.ignores_beacons:
             fragments = self._find_fragment_set(plan.checks.layout, None)
             start = partial(reception.start_without_beacon, fragments, plan.listening_s)

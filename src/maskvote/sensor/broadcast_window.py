@@ -53,8 +53,8 @@ class WindowReception:
         self._start_s: float | None = None  # while the radio is on
         self._timer: Timer | None = None
 
-    def start(self) -> None:
-        timeout_s = broadcasts.compute_beacon_timeout_s(self._config.bits_per_second)
+    def start(self, timeout_factor: int) -> None:
+        timeout_s = timeout_factor * broadcasts.compute_beacon_timeout_s(self._config.bits_per_second)
         self._start_radio(timeout_s + self._config.broadcast_jitter_s)
 
     def start_without_beacon(self, fragments: FragmentSet, duration_s: float) -> None:

@@ -156,6 +156,7 @@ class Fetcher:
             needs_version=self.link.timing.needs_version,
             sections=self.review.build_request_sections(is_abstaining),
             supports_sections=True,
+            supports_release_base=True,
             specification=messages.get_specification_prefix(self.enrollment.parameters.settings),
         )
 

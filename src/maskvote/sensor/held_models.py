@@ -82,7 +82,8 @@ class HeldModels:
             self.base, self.version, self.key_set = certified.version, certified.version, key_set
             self._save_version()
         if (data := sections.get(Section.RELEASE)) is not None:
-            offered = updates.decode_release(data, settings, self._get_bases(), key_set)
+            release_base = None if self.release is None else self.release.publication.levels
+            offered = updates.decode_release(data, settings, self._get_bases(), key_set, release_base)
             number, held_number = offered.release.number, 0 if self.release is None else self.release.number
             if number < max(self.verified_release_number + 1, held_number, self._min_release):
                 return "old_version"

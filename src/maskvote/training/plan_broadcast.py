@@ -10,6 +10,8 @@ BEACONS_DURATION_S = 1.5  # with the default guard, an hour after the announceme
 MAX_INTERVAL_S = 1200  # A window of its share still fits the duty cycle's credit.
 # If 40% of the sensors miss each window, 99% have the release after this many intervals.
 ROLLOUT_WINDOW_COUNT = 6
+# Sensors miss the wakes of downloads as they miss windows, so downloads that take longer end later.
+MAX_UNICAST_INTERVAL_COUNT = 1
 MAX_UNICAST_POLL_SHARE = 1 / 3  # of a poll interval, so that two districts' downloads fit after a failover
 
 
@@ -20,7 +22,9 @@ def is_broadcast_needed(
 
     `served_count` sensors have this gateway as primary or standby. Those of one primary need `downloads_s`.
     """
-    max_duration_s = min(ROLLOUT_WINDOW_COUNT * window_interval_s, MAX_UNICAST_POLL_SHARE * poll_interval_s)
+    max_duration_s = min(
+        MAX_UNICAST_INTERVAL_COUNT * window_interval_s, MAX_UNICAST_POLL_SHARE * poll_interval_s
+    )
     return served_count >= MIN_BROADCAST_SENSOR_COUNT and downloads_s > max_duration_s
 
 

@@ -8,6 +8,7 @@
 #define ALLOWED_OBJECT_COUNT 3u
 #define ALLOWED_OBJECT_BYTES (MASKVOTE_WEIGHT_COUNT / 8u + 512u)
 #define MAX_SILENT_WINDOW_COUNT 4u
+#define FIRST_TIMEOUT_FACTOR 3u /* to outlast a fade, unless the previous window was silent */
 #define CHECKED_ALLOWANCE_FACTOR 3u
 #define FINAL_WINDOW_COUNT 2u
 #define MAX_LATENESS_MS 1000u
@@ -165,10 +166,11 @@ static bool receive_frame(window_reception *reception, maskvote_span *frame)
 }
 
 /* Return the beacon's size, or 0 if none has arrived. */
-static size_t receive_beacon(window_reception *reception, maskvote_beacon *beacon)
+static size_t receive_beacon(window_reception *reception, uint32_t timeout_factor, maskvote_beacon *beacon)
 {
+    const maskvote_config *config = reception->config;
     maskvote_span frame;
-    start_radio(reception, compute_beacon_timeout_ms(reception->config) + reception->config->broadcast_jitter_ms);
+    start_radio(reception, timeout_factor * compute_beacon_timeout_ms(config) + config->broadcast_jitter_ms);
     while (receive_frame(reception, &frame)) {
         if (maskvote_parse_beacon(frame, beacon) && beacon->gateway_index == reception->gateway->index)
             return frame.size_bytes;
@@ -250,7 +252,7 @@ static void start_window(maskvote_listener *listener, window_reception *receptio
         listener->awaits_fragments = true;
         return;
     }
-    const size_t size_bytes = receive_beacon(reception, &beacon);
+    const size_t size_bytes = receive_beacon(reception, listener->silent_count ? 1 : FIRST_TIMEOUT_FACTOR, &beacon);
     listener->silent_count = size_bytes ? 0 : (uint8_t)(listener->silent_count + 1);
     if (size_bytes && beacon.content.kind == MASKVOTE_SECTION_RELEASE &&
         beacon.content.number > listener->models->release_number &&

@@ -12,6 +12,7 @@
 #define MIN_BLOCK_SIZE_BYTES 16u
 #define BYTE_RANGE_EXPONENT 7u
 #define MORE_BLOCKS_FLAG 8u
+#define SESSION_FLAGS (MASKVOTE_FLAG_SPECIFICATION | MASKVOTE_FLAG_RELEASE_BASE) /* sent once per session */
 
 #if MASKVOTE_MAX_DATAGRAM_BYTES < MASKVOTE_MIN_DATAGRAM_BYTES || MASKVOTE_MAX_DATAGRAM_BYTES > MASKVOTE_MAX_REPLY_BYTES
 #error "MASKVOTE_MAX_DATAGRAM_BYTES must be between 64 and MASKVOTE_MAX_REPLY_BYTES"
@@ -68,7 +69,7 @@ static void write_block_options(maskvote_writer *writer, maskvote_span if_match,
 static uint32_t get_request_flags(const maskvote_client *client)
 {
     const bool is_known = client->session->is_specification_accepted || client->request.flags == MASKVOTE_FLAG_QUERY;
-    return client->request.flags | (is_known ? 0 : MASKVOTE_FLAG_SPECIFICATION | MASKVOTE_FLAG_SECTIONS);
+    return client->request.flags | (is_known ? 0 : SESSION_FLAGS | MASKVOTE_FLAG_SECTIONS);
 }
 
 static void attach_reply_limit(maskvote_client *client)
@@ -116,7 +117,7 @@ static void write_fetch(maskvote_client *client, maskvote_writer *writer)
                          maskvote_get_request_size(&request) + option_bytes > get_payload_limit_bytes(client->session);
     maskvote_write_integer(writer, MASKVOTE_COAP_POST, 1);
     if (client->is_opening) { /* It has only what is sent once per session. Later requests also omit the ID context. */
-        client->extended_request = (maskvote_fetch_request){.flags = MASKVOTE_FLAG_QUERY | MASKVOTE_FLAG_SPECIFICATION};
+        client->extended_request = (maskvote_fetch_request){.flags = MASKVOTE_FLAG_QUERY | SESSION_FLAGS};
         attach_reply_limit(client);
         request = client->extended_request;
     } else if (download->size_bytes) {

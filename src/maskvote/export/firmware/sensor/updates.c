@@ -4,6 +4,7 @@
 
 #define HELD_BASE_FLAG 0x04u
 #define TRAINING_FLAG 0x08u
+#define RELEASE_BASE_FLAG 0x20u
 #define REVIEW_FLAG 1u
 #define STATISTIC_FLAG 2u
 #define MAX_FIELD_BYTES (8 + MASKVOTE_NOVELTY_SIZE_BYTES) /* before a release's levels; no signed fields are longer */
@@ -38,8 +39,9 @@ maskvote_update_result maskvote_get_reply_key_set(const maskvote_models *models,
 static bool parse_offer(maskvote_span section, model_offer *offer)
 {
     const bool is_version = offer->kind == MASKVOTE_MODEL_HELD_VERSION;
+    static const uint8_t kind_flags[] = {TRAINING_FLAG, RELEASE_BASE_FLAG, 0}; /* by maskvote_model_kind */
     maskvote_reader reader = MASKVOTE_READER(section);
-    offer->certificate = maskvote_read_certificate(&reader, HELD_BASE_FLAG | (is_version ? TRAINING_FLAG : 0));
+    offer->certificate = maskvote_read_certificate(&reader, HELD_BASE_FLAG | kind_flags[offer->kind]);
     if (is_version) {
         maskvote_read_version(&reader, offer->certificate.flags & TRAINING_FLAG, &offer->header);
     } else {
@@ -67,8 +69,10 @@ static bool is_offer_old(const maskvote_models *models, const model_offer *offer
 static bool decode_levels(maskvote_models *models, const model_offer *offer, maskvote_update_workspace *workspace)
 {
     const bool has_held_base = offer->certificate.flags & HELD_BASE_FLAG && models->base_number;
-    maskvote_load_model(models, has_held_base ? MASKVOTE_MODEL_HELD_VERSION : MASKVOTE_MODEL_GENESIS,
-                        &workspace->decoded.record.model, workspace->base.levels);
+    maskvote_model_kind base_kind = has_held_base ? MASKVOTE_MODEL_HELD_VERSION : MASKVOTE_MODEL_GENESIS;
+    if (offer->certificate.flags & RELEASE_BASE_FLAG)
+        base_kind = MASKVOTE_MODEL_RELEASE;
+    maskvote_load_model(models, base_kind, &workspace->decoded.record.model, workspace->base.levels);
     return (offer->kind == MASKVOTE_MODEL_RELEASE ? maskvote_decode_release : maskvote_decode_version)(
         offer->code.data, offer->code.size_bytes, workspace->base.levels, workspace->decoded.levels);
 }
