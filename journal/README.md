@@ -57,6 +57,8 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [A shared channel in front of real gateways](shared-channel.md)
 - [The gateways' duty cycle](duty-cycle.md)
 - [Broadcast releases](broadcast.md)
+- [Where a broadcast's time goes](broadcast-timing.md)
+- [A later release against the held one](release-deltas.md)
 - [An airtime ledger that holds against an outside meter](airtime-ledger.md)
 - [A signed limit on the sleep](sleep-limit.md)
 - [What a sensor takes on a gateway's word](lying-gateways.md)
