@@ -11,9 +11,10 @@ from unittest.mock import Mock
 import msgspec
 
 from maskvote.cloud.gateways import fan_out, publisher
+from maskvote.cloud.reports.contacts import SENSORS_PER_KEY
 from maskvote.cloud.state import commands
 from maskvote.protocol.backhaul_messages import RoundPreparation, RoundUpdate
-from maskvote.protocol.report_backhaul import BucketRows
+from maskvote.protocol.report_backhaul import CONTACT_ROW, BucketRows
 from maskvote.simulation.deterministic.backhaul import SimulatedTransport
 from maskvote.simulation.deterministic.deployment import CLOUD_CONFIG
 from maskvote.simulation.deterministic.scheduler import Scheduler
@@ -84,6 +85,8 @@ def test_no_function_and_no_message_type_costs_the_square_of_the_gateway_count(m
     small, large = (measure_costs(count, monkeypatch) for count in (SMALL_COUNT, LARGE_COUNT))
     assert large["Publisher._send_update"] > 3 * small["Publisher._send_update"] > 0
     assert large["BucketRows count"] <= MAX_BUCKET_REPLY_COUNT
+    # Without a race, the small cluster sends no reply. One would have at least one row of contacts.
+    small["BucketRows"] = small["BucketRows"] or SENSORS_PER_KEY * CONTACT_ROW.itemsize
     growth = {name: (small[name], cost) for name, cost in large.items() if cost > MIN_COST}
     assert not {name: pair for name, pair in growth.items() if pair[1] > MAX_GROWTH_FACTOR * pair[0]}
 

@@ -3,7 +3,8 @@
 import bisect
 import logging
 import math
-from collections import ChainMap
+from collections import ChainMap, Counter
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -47,6 +48,7 @@ from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import Accept, WitnessAccepted
 from maskvote.protocol.registry import CloudDirectory, NodeRecord
+from maskvote.protocol.report_backhaul import CatchUpMessage, ReplicationMessage
 from maskvote.protocol.revocation_messages import RevocationsReceipt, SignedRevocations
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
@@ -58,6 +60,9 @@ logger = logging.getLogger(__name__)
 
 # A follower first relays the new version to the gateways.
 FAILOVER_PREPARATION_DELAY_S = 1.0
+
+# They copy the reports between cloud nodes. They depend on each other's order, but not on the log's messages.
+CopyMessage = ReplicationMessage | CatchUpMessage
 
 
 class RoundStatus(msgspec.Struct, frozen=True):
@@ -102,6 +107,7 @@ class CloudNode:
         )
         self._peers: dict[str, Identity] = {}
         self._gateway_identities: dict[Identity, None] = {}  # of all sessions since the boot, until refused
+        self._closed_session_counts: Counter[str] = Counter()  # by peer
         self._attestations = CloudKeyAttestations()
         self._relay = Relay(host, self._peers)
         self._fan_out: FanOut = FanOut(host, config, self.index, self._can_relay, self._get_update_duration_s)
@@ -230,6 +236,7 @@ class CloudNode:
 
     def handle_disconnect(self, peer: str) -> None:
         self._peers.pop(peer, None)
+        self._closed_session_counts[peer] += 1
         self._fan_out.handle_disconnect(peer)
         self._relay.handle_disconnect(peer)
         self.reports.handle_disconnect(peer)
@@ -237,6 +244,7 @@ class CloudNode:
         self._apply_log_change()
         role, index = parse_node_name(peer)
         if role == "gateway" and self._publisher.sessions.pop(index, None) is not None:
+            self._publisher.commit_window.remove_gateway(index)
             self._coordinator.handle_disconnect(index)
             self.field.calibrator.connected_gateways.discard(index)
             self.recoverer.cohort_positions.pop(index, None)
@@ -271,6 +279,8 @@ class CloudNode:
                 self._stalls.handle_report(message)
             case messages.Heartbeat():
                 self._heartbeats.handle_heartbeat(peer, message)
+            case messages.CommitNotice():
+                self._publisher.commit_window.handle_notice(message)
             case messages.GatewayState():
                 self.recoverer.cohort_positions.setdefault(index, message.cohort_position)
                 self._publisher.handle_state(index, message)
@@ -302,6 +312,11 @@ class CloudNode:
             case messages.RelayReplies():
                 for gateway, reply in self._fan_out.accept_replies(peer, message, self._peers):
                     self._handle_relayed_reply(gateway, reply)
+            case _ if isinstance(message, CopyMessage):
+                deliver = partial(
+                    self._deliver_copy_message, peer, self._closed_session_counts[peer], message
+                )
+                self.host.background.call_in_order(deliver)
             case _ if isinstance(message, ReportMessage):
                 self.reports.handle_message(peer, message)
             case _:
@@ -370,6 +385,11 @@ class CloudNode:
             {index: state.radio_use for index, state in states.items()},
             {index: state.version_number for index, state in states.items()},
         )
+
+    def _deliver_copy_message(self, peer: str, closed_session_count: int, message: CopyMessage) -> None:
+        """A session that has ended meanwhile loses its deferred messages, which are a suffix of them."""
+        if closed_session_count == self._closed_session_counts[peer]:
+            self.reports.handle_message(peer, message)
 
     def _prepare_failover(self) -> None:
         """In a large fleet a follower prepares the round too, which shortens a failover."""

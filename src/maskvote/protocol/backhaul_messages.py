@@ -332,6 +332,12 @@ class Heartbeat(Message, frozen=True, tag=70):
     sent_s: float = 0.0
 
 
+class CommitNotice(Message, frozen=True, tag=74):
+    """The leader has started or finished closing a round. Background work waits meanwhile."""
+
+    is_in_progress: bool
+
+
 class EarlySummaries(Message, frozen=True, tag=68):
     """The reports of a first pass before the deadline, each with its gateway, for the leader's successor.
 
@@ -474,6 +480,7 @@ CloudToCloudMessage = (
     | StallReport
     | RestoreNotice
     | Heartbeat
+    | CommitNotice
     | RelayRequests
     | RelayReplies
 )

@@ -34,14 +34,14 @@ def start_scrubbing(
             elif (table, key) != LOST_COMMITS_ROW:  # The node catches up, as it does from an old disk.
                 handle_damage(table, key)
         if next_row is not None:
-            host.clock.call_later(BATCH_INTERVAL_S, lambda: verify_batch(next_row, pass_start_s))
+            host.background.call_later(BATCH_INTERVAL_S, lambda: verify_batch(next_row, pass_start_s))
             return
         # Damage can follow its read at the start of one pass, and be verified at the end of the next.
         duration_s = host.clock.get_time_s() - pass_start_s
         delay_s = (pass_interval_s or host.scrub_interval_s) - 2 * PASS_DURATION_MARGIN * duration_s
-        host.clock.call_later(max(delay_s, BATCH_INTERVAL_S), start_pass)
+        host.background.call_later(max(delay_s, BATCH_INTERVAL_S), start_pass)
 
     def start_pass() -> None:
         verify_batch(FIRST_ROW, host.clock.get_time_s())
 
-    host.clock.call_later(0, start_pass)
+    host.background.call_later(0, start_pass)

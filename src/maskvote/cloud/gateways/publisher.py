@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from maskvote.aggregation.rounds import prepare_round
 from maskvote.aggregation.rule import RoundPlan
 from maskvote.cloud.gateways.certifier import Certifier
+from maskvote.cloud.gateways.commit_window import CommitWindow
 from maskvote.cloud.gateways.counted_votes import get_counted_votes, split_counted_sensors
 from maskvote.cloud.gateways.fan_out import FanOut, is_backlog_shrinking
 from maskvote.cloud.gateways.gateway_session import Backhaul, GatewaySession, ReleaseView, measure_backhaul
@@ -151,6 +152,7 @@ class Publisher:
         self._get_schedule, self._on_available = get_schedule, on_available
         self._name, self._fan_out = name, fan_out
         self.sessions: dict[int, GatewaySession] = {}
+        self.commit_window = CommitWindow(host)
         self._published: tuple[bytes, ...] | None = None
         self._measured_version: int | None = None
         self._published_release: ReleaseView | None = None
@@ -211,6 +213,8 @@ class Publisher:
             self._schedule_encoding()
         session.state, session.deadline = state, read_deadline(self._host, state.schedule)
         has_confirmed = not was_responsive and self.is_responsive(gateway)
+        if has_confirmed:
+            self.commit_window.remove_gateway(gateway)
         if session.update_sent_s is not None and self.is_responsive(gateway) and state.nonce is None:
             session.confirm_update(duration_s := self._host.clock.get_time_s() - session.update_sent_s)
             self._fan_out.confirm_update(session.name)
@@ -247,6 +251,7 @@ class Publisher:
             if self._preparation_timer is not None:  # It would fire during this version's fan-out.
                 self._preparation_timer.cancel()
                 self._preparation_timer = None
+            self.commit_window.await_gateways(self.sessions)
             self._update_gateways(list(self.sessions))
         if self._certifier.certified is None:  # This fills a cache while a follower signs the version.
             self._host.call_after_sync(
@@ -339,6 +344,7 @@ class Publisher:
 
     def _forget_sent_state(self) -> None:
         self._published = None
+        self.commit_window.close_window()
         for session in self.sessions.values():
             if session.sent_update is not None:
                 self._host.send(session.name, Resignation())
@@ -501,4 +507,5 @@ class Publisher:
             check_again = partial(self._handle_preparation_timer, unconfirmed_count)
             self._preparation_timer = self._host.clock.call_later(PREPARATION_DELAY_S, check_again)
         else:
+            self.commit_window.close_window()  # It does not wait for stragglers.
             self.prepare_round()

@@ -166,7 +166,7 @@ class ReportService:
                 self._host.send(peer, messages.ClockReply(message.sent_s, time_s))
             case messages.ClockReply():
                 self.clock.handle_reply(peer, message)
-                self._send_token()
+                self._host.background.call_in_order(self._send_token)
             case messages.ClockProofRequest():
                 self._host.send(peer, self._build_clock_proof(message))
             case messages.TokenKey():
@@ -216,7 +216,7 @@ class ReportService:
             self._load_callbacks.pop(0)()
 
     def _run_tick(self) -> None:
-        self._host.clock.call_later(TICK_INTERVAL_S, self._run_tick)
+        self._host.background.call_later(TICK_INTERVAL_S, self._run_tick)
         self._check_pause()
         self.clock.check_own_clock()
         self.clock.request_due_readings()

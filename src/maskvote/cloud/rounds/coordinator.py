@@ -331,6 +331,8 @@ class Coordinator:
 
     def _record_collection_start(self) -> None:
         self._host.record_event("collection_started", round_number=self._round_number, attempt=self.attempt)
+        if self.delay_reason is None and not self._publisher.measure_backhaul().is_slow:
+            self._publisher.commit_window.open_window()
 
     def _start_collection(self, early_deadline_s: float | None = None) -> None:
         if self.collection is not None:
@@ -389,6 +391,7 @@ class Coordinator:
     def _delay_round(self) -> None:
         """Reopen the round until a later deadline, unless an earlier delay has already done so."""
         assert self.collection is not None
+        self._publisher.commit_window.close_window()
         self.delay_reason = self._describe_delay(self.collection)
         now_s, period_s = self._host.duration_clock.get_time_s(), self._state.parameters.round_period_s
         if self._deadline_timer is None:
