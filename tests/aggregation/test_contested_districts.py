@@ -74,7 +74,8 @@ def count_replacement(fleet, first_pass, votes=None, benefit=1.0, trusted_weight
     fit = replace_assessment(
         fit, trust=np.float32(rows >= REJECTED_COUNT), benefits=np.full(VOTE_COUNT, benefit, np.float32)
     )
-    fit = fit if votes is None else replace(fit, sample=replace(fit.sample, votes=votes))
+    if votes is not None:
+        fit = replace(fit, sample=replace(fit.sample, matrix=replace(fit.sample.matrix, values=votes)))
     plan, degrees = replace(first_pass.plan, sample_share=sample_share), np.float32(rows < CONTESTED_COUNT)
     return count_replacement_votes(CONFIG, fleet.settings, plan, Contest(fit, degrees), trusted_weight)
 

@@ -81,7 +81,8 @@ def test_attacker_vote_share_is_the_largest_share_that_a_tenth_of_the_fleet_can_
     cells = rng.choice(STRATUM_COUNT, 500, p=rng.dirichlet(np.ones(STRATUM_COUNT)))
     sensor_masses = rng.lognormal(0, 1.5, STRATUM_COUNT)[cells]
     masses = np.bincount(cells, sensor_masses, STRATUM_COUNT)
-    share = _bound_attacker_share(RuleConfig(), cells, np.ones(STRATUM_COUNT), masses)
+    sizes = np.bincount(cells, minlength=STRATUM_COUNT)
+    share = _bound_attacker_share(RuleConfig(), sizes, np.ones(STRATUM_COUNT), masses)
     assert share == pytest.approx(np.sort(sensor_masses)[-50:].sum() / sensor_masses.sum())
 
 

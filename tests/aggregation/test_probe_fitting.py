@@ -11,18 +11,21 @@ from maskvote.aggregation.probes import compute_trust
 from maskvote.aggregation.quantization import decode_directions, encode_directions, round_directions
 from maskvote.aggregation.reference_vectors import ReferenceVectors
 from maskvote.aggregation.tolerance import Tolerance
+from maskvote.aggregation.vote_matrix import build_vote_matrix
 
 VOTE_COUNT, BIT_COUNT = 300, 2000
 
 
 def fit_votes(votes, basis):
     ones, zeros = np.ones(VOTE_COUNT, np.float32), np.zeros(BIT_COUNT, np.float32)
-    sample = Sample(np.arange(VOTE_COUNT), np.zeros(VOTE_COUNT, np.int64), ones, 0 * ones, votes, ones)
+    references = ReferenceVectors(basis, zeros, zeros, np.inf, basis[:0], zeros)
+    matrix = build_vote_matrix(votes, references)
+    sample = Sample(np.arange(VOTE_COUNT), np.zeros(VOTE_COUNT, np.int64), ones, 0 * ones, matrix, ones)
     tolerance = Tolerance(zeros[:2], np.zeros(3, np.bool_))
     return fit_probes(
         RuleConfig(),
         sample,
-        ReferenceVectors(basis, zeros, zeros, np.inf, basis[:0], zeros),
+        references,
         zeros,
         tolerance,
         0.0,

@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import BENEFIT_PROBE, Probes
-from maskvote.aggregation.quantization import round_directions
 from maskvote.aggregation.reference_vectors import ReferenceVectors
+from maskvote.aggregation.vote_matrix import VoteMatrix
 from maskvote.model.network import Floats
 from maskvote.training.cohort import STRATUM_COUNT, UNCONFIRMED_STRATUM, Indexes
 from maskvote.training.vote import NOISE_VARIANCE
@@ -18,7 +18,7 @@ from maskvote.training.vote import NOISE_VARIANCE
 
 @dataclass(frozen=True)
 class Sample:
-    """The revealed `votes` float32[n, V], with their senders' indexes, strata, weights and reputations.
+    """The n revealed votes, with their senders' indexes, strata, weights and reputations.
 
     `sensor_counts` float32[n] is proportional to the number of sensors that each vote represents. Unlike
     `weights`, it favors no stratum or district, so attackers cannot raise it by their placement.
@@ -28,13 +28,23 @@ class Sample:
     strata: Indexes
     weights: Floats
     reputations: Floats
-    votes: Floats
+    matrix: VoteMatrix
     sensor_counts: Floats
+
+    @property
+    def votes(self) -> Floats:
+        return self.matrix.values
 
 
 def compute_weighted_quantiles(values: Floats, weights: Floats, share: float) -> Floats:
-    """Return the `share` quantile of each column of values[n, k]. `weights` [n] has a positive sum."""
-    return np.asarray(np.quantile(values, share, axis=0, weights=weights, method="inverted_cdf"), np.float32)
+    """Return the `share` quantile of each column of values[n, k]. `weights` [n] has a positive sum.
+
+    It is np.quantile's method "inverted_cdf" for 0 < `share` <= 1, in a third of its time.
+    """
+    order, columns = values.T.argsort(), np.arange(values.shape[1])
+    sums = weights[order].cumsum(axis=1, dtype=np.float64)
+    ranks = ((sums / sums[:, -1:]).astype(np.float32) >= np.float32(share)).argmax(axis=1)
+    return np.asarray(values[order[columns, ranks], columns], np.float32)
 
 
 def _estimate_scales(deviations: Floats, weights: Floats, share: float) -> Floats:
@@ -91,15 +101,18 @@ def add_fixed_probe(
     probes: Probes,
     index: int,
     direction: Floats,
+    projections: Floats,
     sample: Sample,
     is_small: NDArray[np.bool_],
 ) -> Probes:
-    """Copy `probes`, with `direction` [V] at `index`. Attackers may own the strata that `is_small` marks."""
+    """Copy `probes`, with the rounded `direction` [V] at `index`, on which `sample` has `projections` [n, 1].
+
+    Attackers may own the strata that `is_small` marks.
+    """
     probes, scales = deepcopy(probes), np.empty(STRATUM_COUNT, np.float32)
     if not direction.any():
         return probes
-    probes.directions[index] = round_directions(direction[None])[0]
-    projections = sample.votes @ probes.directions[[index]].T
+    probes.directions[index] = direction
     for stratum, weights in enumerate(_list_stratum_weights(config, sample)):
         (probes.centers[stratum, index],) = median = compute_weighted_quantiles(projections, weights, 0.5)
         (scales[stratum],) = _estimate_scales(projections - median, weights, 0.5)
@@ -121,8 +134,7 @@ def compute_forfeited_allowances(config: RuleConfig, sample: Sample, references:
     White noise adds no strength, since only the energy in `references.basis` beyond an even spread counts.
     """
     basis_size, bit_count = references.basis.shape
-    mean_squares = np.vecdot(sample.votes, sample.votes) / bit_count
-    coordinates = sample.votes @ references.basis.T
+    mean_squares, coordinates = sample.matrix.square_sums / bit_count, sample.matrix.coordinates
     basis_excesses = np.vecdot(coordinates, coordinates) - basis_size * mean_squares
     energies = np.minimum(
         mean_squares - NOISE_VARIANCE, basis_excesses / (bit_count - basis_size) / config.min_basis_share
@@ -135,16 +147,15 @@ def compute_forfeited_allowances(config: RuleConfig, sample: Sample, references:
 
 
 def remove_majority_influence(
-    config: RuleConfig, probes: Probes, sample: Sample, self_terms: Floats, majority_risk: float
+    config: RuleConfig, probes: Probes, sample: Sample, projections: Floats, majority_risk: float
 ) -> Probes:
     """Move `probes` by `majority_risk` toward a calibration in which a colluding majority gains nothing.
 
     Scores count from 0, and the benefit has a fixed scale and a fixed allowance. Colluders can then widen
-    the other scales, but cannot turn honest votes into outliers.
+    the other scales, but cannot turn honest votes into outliers. `projections` [n, P] lack the self terms.
     """
     if not majority_risk:
         return probes
-    projections = sample.votes @ probes.directions.T - self_terms
     gains = _compute_gains(
         config, sample, _estimate_scales(projections, sample.weights, config.scale_quantile)
     )

@@ -25,6 +25,7 @@ from maskvote.aggregation.probes import (
     Assessment,
     Probes,
     RowPriors,
+    assess_projections,
     compute_majority_risk,
     compute_outlier_trust,
     compute_trust,
@@ -57,15 +58,17 @@ def _find_components(
 
     The subspace iteration leaves out each vote's product with itself, which would otherwise dominate.
     """
-    votes, roots = sample.votes, np.sqrt(sample.weights)[:, None]
-    coordinates = votes @ references.basis.T
-    energies = (np.vecdot(votes, votes) - np.vecdot(coordinates, coordinates))[:, None]
-    projections = np.random.default_rng(secret).standard_normal((len(votes), count), np.float32)
+    matrix, coordinates, roots = sample.matrix, sample.matrix.coordinates, np.sqrt(sample.weights)[:, None]
+    energies = (matrix.square_sums - np.vecdot(coordinates, coordinates))[:, None]
+    projections = np.random.default_rng(secret).standard_normal((len(roots), count), np.float32)
     coefficients = np.zeros_like(projections)
-    for _ in range(ITERATION_COUNT):
-        coefficients[:, : len(votes)] = roots * np.linalg.qr(roots * projections)[0]
-        directions = references.remove_basis(coefficients.T @ votes)
-        projections = votes @ directions.T - energies * coefficients
+    for iteration in range(1, ITERATION_COUNT + 1):
+        coefficients[:, : len(roots)] = roots * np.linalg.qr(roots * projections)[0]
+        sums = matrix.combine_rows(coefficients)
+        if iteration < ITERATION_COUNT:
+            basis_terms = coordinates @ (coordinates.T @ coefficients)
+            projections = matrix.project_rows(sums) - basis_terms - energies * coefficients
+    directions = references.remove_basis(sums)
     rms = np.sqrt(np.square(directions).mean(axis=1)) + np.float32(1e-9)
     return directions, energies * coefficients / rms
 
@@ -76,7 +79,12 @@ def _measure_coverage_gap(config: RuleConfig, tolerance: Tolerance) -> float:
 
 
 def _limit_penalized_share(
-    config: RuleConfig, probes: Probes, sample: Sample, priors: RowPriors, tolerance: Tolerance
+    config: RuleConfig,
+    probes: Probes,
+    sample: Sample,
+    projections: Floats,
+    priors: RowPriors,
+    tolerance: Tolerance,
 ) -> Probes:
     """Return `probes` with the offset at which few more sensors lose trust than could be attackers.
 
@@ -84,7 +92,9 @@ def _limit_penalized_share(
     """
     if (share := config.penalized_factor * probes.attacker_vote_share) >= 1:
         return probes
-    reputations = compute_trust(config, probes, sample.votes, priors).reputations
+    reputations = assess_projections(
+        config, probes, projections, sample.matrix.square_sums, priors
+    ).reputations
     quantile = compute_weighted_quantiles(reputations[:, None], sample.sensor_counts, share).item()
     low_share = float(np.average(reputations < config.low_reputation, weights=sample.sensor_counts))
     honest_share = 1 - probes.attacker_vote_share / max(low_share, 1e-9)
@@ -133,9 +143,17 @@ def fit_probes(
     directions[fitted], self_terms[:, fitted] = _find_components(
         sample, references, config.component_count, secret
     )
-    directions[:] = round_directions(directions) * directions.any(axis=1, keepdims=True)
-    projections = sample.votes @ directions.T - self_terms
-    mean_squares = np.vecdot(sample.votes, sample.votes)[:, None] / np.float32(bit_count)
+    # Against a majority, the accuracy of both halves of the clips matters more than the secrecy of one.
+    cloud_vote = (1 - majority_risk) * references.trusted_vote + majority_risk * references.varied_vote
+    # The cloud's directions, and then the one that gateways have instead of BENEFIT_PROBE, share one product.
+    candidates = np.vstack([directions, references.shared_vote], dtype=np.float32)
+    candidates[BENEFIT_PROBE], candidates[DRIFT_PROBE] = cloud_vote, references.remove_basis(drift)
+    candidates = round_directions(candidates) * candidates.any(axis=1, keepdims=True)
+    directions[fitted], products = candidates[FIXED_PROBE_COUNT:-1], sample.matrix.project_rows(candidates)
+    projections, gateway_projections = products[:, :-1], products[:, :-1].copy()
+    gateway_projections[:, BENEFIT_PROBE] = products[:, -1]
+    square_sums = sample.matrix.square_sums
+    mean_squares = square_sums[:, None] / np.float32(bit_count)
     usual = compute_weighted_quantiles(mean_squares, sample.weights, config.scale_quantile).item()
     # The mean square of a vote has a standard deviation of about 1 / sqrt(bit_count).
     limit = (
@@ -144,30 +162,32 @@ def fit_probes(
     probes = replace(probes, max_mean_square=limit)
 
     centers[:, fitted], gains[:, fitted] = calibrate_components(
-        config, sample, projections[:, fitted], attacker_vote_share
+        config, sample, (projections - self_terms)[:, fitted], attacker_vote_share
     )
     gains *= directions.any(axis=1)
-    deviations = compute_trust(config, probes, sample.votes, priors).deviations
+    deviations = assess_projections(config, probes, projections, square_sums, priors).deviations
     inliers = replace(sample, weights=sample.weights * compute_outlier_trust(config, deviations))
     is_small = tolerance.is_small_stratum
-    probes = add_fixed_probe(config, probes, DRIFT_PROBE, references.remove_basis(drift), inliers, is_small)
-    # Against a majority, the accuracy of both halves of the clips matters more than the secrecy of one.
-    cloud_vote = (1 - majority_risk) * references.trusted_vote + majority_risk * references.varied_vote
+    probes = add_fixed_probe(
+        config, probes, DRIFT_PROBE, candidates[DRIFT_PROBE], products[:, [DRIFT_PROBE]], inliers, is_small
+    )
     gateway_probes, probes = (
-        add_fixed_probe(config, probes, BENEFIT_PROBE, direction, inliers, is_small)
-        for direction in (references.shared_vote, cloud_vote)
+        add_fixed_probe(config, probes, BENEFIT_PROBE, candidates[row], products[:, [row]], inliers, is_small)
+        for row in (-1, BENEFIT_PROBE)
     )
     probes.allowances[:, BENEFIT_PROBE] += harm_allowance
     gateway_probes, probes = (
-        remove_majority_influence(config, entry, sample, self_terms, majority_risk)
-        for entry in (gateway_probes, probes)
+        remove_majority_influence(config, entry, sample, values - self_terms, majority_risk)
+        for entry, values in ((gateway_probes, gateway_projections), (probes, projections))
     )
     self_terms[:, BENEFIT_PROBE] = majority_risk * compute_forfeited_allowances(config, sample, references)
     # Gateways have no reputations, and their offset must not depend on the secret clips.
     gateway_priors = replace(priors, reputations=np.zeros_like(priors.reputations))
-    gateway_probes = _limit_penalized_share(config, gateway_probes, sample, gateway_priors, tolerance)
-    probes = _limit_penalized_share(config, probes, sample, priors, tolerance)
-    assessment = compute_trust(config, probes, sample.votes, priors)
+    gateway_probes = _limit_penalized_share(
+        config, gateway_probes, sample, gateway_projections, gateway_priors, tolerance
+    )
+    probes = _limit_penalized_share(config, probes, sample, projections, priors, tolerance)
+    assessment = assess_projections(config, probes, projections, square_sums, priors)
     trust = assessment.trust * compute_redundancy_trust(config, sample.votes, attacker_vote_share)
     return ProbeFit(sample, probes, gateway_probes, priors, replace(assessment, trust=trust))
 

@@ -88,10 +88,17 @@ def compute_trust(config: RuleConfig, probes: Probes, rows: Floats, priors: RowP
     """Assess `rows` float32[n, V]."""
     # Unlike a matrix product, vecdot rounds a row's result the same way in any batch.
     projections = np.vecdot(rows[:, None], probes.directions)
+    return assess_projections(config, probes, projections, np.vecdot(rows, rows), priors)
+
+
+def assess_projections(
+    config: RuleConfig, probes: Probes, projections: Floats, square_sums: Floats, priors: RowPriors
+) -> Assessment:
+    """Assess n rows by their `projections` [n, P] on `probes.directions`, and their sums of squares [n]."""
     scores = projections - priors.self_terms - priors.stratum_shares @ probes.centers
     scores *= priors.stratum_shares @ probes.gains
     deviations = np.abs(scores[:, DRIFT_PROBE:]).max(axis=1, initial=0)
-    is_chosen = np.vecdot(rows, rows) > probes.max_mean_square * rows.shape[1]
+    is_chosen = square_sums > probes.max_mean_square * probes.directions.shape[1]
     # The cap keeps one extreme vote from dominating a sensor's moving average.
     deviations = np.clip(deviations, 2 * config.rejection_score * is_chosen, 2 * config.rejection_score)
     fixed_scores = scores[:, :FIXED_PROBE_COUNT]

@@ -1,6 +1,7 @@
 """What honest votes look like, estimated from the trusted clips before each deadline."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +21,8 @@ MAX_CLIP_COUNT = 400  # per round; a larger set is used in turns
 # A small network gets a smaller basis, so that most of each vote lies outside it.
 BITS_PER_BASIS_VECTOR = 8
 NEWTON_STEP_COUNT = 6
+# A vote has 8 fractional bits, and its product with a unit vector is below 2 sqrt(V) <= 2**13.
+BASIS_SCALE = 2.0**32
 
 
 @dataclass(frozen=True)
@@ -40,6 +43,11 @@ class ReferenceVectors:
     max_mean_square: float
     substitute_votes: Floats
     varied_vote: Floats
+
+    @cached_property
+    def fixed_point_basis(self) -> NDArray[np.float64]:
+        """`basis` in multiples of 1 / BASIS_SCALE. Its product with a vote has 53 bits, in any order."""
+        return np.asarray(np.rint(self.basis.astype(np.float64) * BASIS_SCALE) / BASIS_SCALE)
 
     def remove_basis(self, vectors: Floats) -> Floats:
         """Return the part of vectors[..., V] that is orthogonal to the basis."""

@@ -22,6 +22,7 @@ from maskvote.aggregation.rule_state import RuleState, decode_rule_state, encode
 from maskvote.aggregation.sampling import SamplePlan
 from maskvote.aggregation.tally import build_tally, decode_tally, validate_tally
 from maskvote.aggregation.tolerance import Tolerance, compute_tolerance
+from maskvote.aggregation.vote_matrix import VoteMatrix, build_vote_matrix
 from maskvote.aggregation.weights import (
     VoteWeights,
     compute_vote_weights,
@@ -51,11 +52,10 @@ class _Preparation:
 
 @dataclass(frozen=True)
 class _FirstFit:
-    """`payloads` uint8[n, vote_size_bytes] are the votes of `fit.sample`, and `rows` finds them by sensor."""
+    """`rows` finds the votes of `fit.sample` by sensor."""
 
     fit: ProbeFit
     weights: VoteWeights
-    payloads: NDArray[np.uint8]
     rows: dict[int, int]
 
     def find_rows(self, sensor_indexes: Indexes) -> Indexes:
@@ -104,13 +104,13 @@ class RobustRule:
         indexes = indexes[sample_plan.mark_revealed(indexes)]
         payloads = self._join_payloads([summaries[district] for district in sorted(voters)])
         weights = self._compute_weights(plan, voters)
-        fit = self._fit_sample(plan, weights, indexes, payloads)
+        fit = self._fit_sample(plan, weights, indexes, self._decode_payloads(plan, indexes, payloads))
         districts = plan.context.sensor_cells[indexes] // STRATUM_COUNT
         return FirstPass(
             plan,
             probe_messages.encode_shared_probes(sample_plan, fit.gateway_probes, plan.context.merges_strata),
             probe_messages.encode_district_probes(weights.cells, fit, districts),
-            _FirstFit(fit, weights, payloads, {index: row for row, index in enumerate(indexes.tolist())}),
+            _FirstFit(fit, weights, {index: row for row, index in enumerate(indexes.tolist())}),
         )
 
     def tally_district(self, shared_probes: bytes, district_probes: bytes, votes: DistrictVotes) -> bytes:
@@ -231,8 +231,12 @@ class RobustRule:
     def _join_payloads(self, parts: list[bytes]) -> NDArray[np.uint8]:
         return np.frombuffer(b"".join(parts), np.uint8).reshape(-1, self.settings.vote_size_bytes)
 
+    def _decode_payloads(self, plan: RoundPlan, indexes: Indexes, payloads: NDArray[np.uint8]) -> VoteMatrix:
+        values = decode_votes(self.settings, plan.context.round_number, indexes, payloads)
+        return build_vote_matrix(values, plan.private.references)
+
     def _fit_sample(
-        self, plan: RoundPlan, weights: VoteWeights, indexes: Indexes, payloads: NDArray[np.uint8]
+        self, plan: RoundPlan, weights: VoteWeights, indexes: Indexes, matrix: VoteMatrix
     ) -> ProbeFit:
         context, state, cells = plan.context, plan.private.state, plan.context.sensor_cells[indexes]
         sample = Sample(
@@ -240,7 +244,7 @@ class RobustRule:
             cells % STRATUM_COUNT,
             weights.cells.ravel()[cells],
             state.find_sensors(indexes)["reputation"].astype(np.float32),
-            decode_votes(self.settings, context.round_number, indexes, payloads),
+            matrix,
             plan.private.sensors_per_vote[cells],
         )
         return fit_probes(
@@ -267,6 +271,7 @@ class RobustRule:
         if has_same_weights and np.array_equal(first.fit.sample.sensor_indexes, indexes):
             return first.fit
         rows = first.find_rows(indexes)
-        rows[rows < 0] = len(first.payloads) + np.arange(len(late_payloads))
-        payloads = np.concatenate([first.payloads, late_payloads])[rows]
-        return self._fit_sample(first_pass.plan, weights, indexes, payloads)
+        late = self._decode_payloads(first_pass.plan, indexes[rows < 0], late_payloads)
+        return self._fit_sample(
+            first_pass.plan, weights, indexes, first.fit.sample.matrix.merge_rows(rows, late)
+        )

@@ -8,6 +8,7 @@ Every step is deterministic and independent of the order in which reports arrive
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from typing import Any, Protocol
 
 import numpy as np
@@ -18,7 +19,7 @@ from maskvote.aggregation.suspects import Suspects
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.network import Floats
-from maskvote.training.cohort import NO_LEAK_STRATUM, Cohort, Indexes
+from maskvote.training.cohort import NO_LEAK_STRATUM, STRATUM_COUNT, Cohort, Indexes
 
 MERGED_STRATUM = NO_LEAK_STRATUM  # of every sensor in a review round
 
@@ -41,6 +42,11 @@ class RoundContext:
     sensor_cells: Indexes
     secret: int
     merges_strata: bool = False
+
+    @cached_property
+    def stratum_sizes(self) -> Indexes:
+        cells = self.sensor_cells
+        return np.bincount(cells[cells >= 0] % STRATUM_COUNT, minlength=STRATUM_COUNT)
 
 
 @dataclass(frozen=True)

@@ -46,17 +46,16 @@ def concatenate_voters(voters: Voters) -> Indexes:
 
 def _bound_attacker_share(
     config: RuleConfig,
-    sensor_cells: Indexes,
+    sizes: Indexes,
     response_rates: NDArray[np.float64],
     masses: NDArray[np.float64],
 ) -> float:
     """Return the largest share of `masses` [STRATUM_COUNT] that attackers hold if they always respond.
 
-    They fill the strata in descending order of mass per responding sensor.
+    They fill the strata, which have `sizes` sensors, in descending order of mass per responding sensor.
     """
     if not masses.any():
         return 1.0
-    sizes = np.bincount(sensor_cells[sensor_cells >= 0] % STRATUM_COUNT, minlength=STRATUM_COUNT)
     # A delayed round invites more sensors, so its rates can exceed 1.
     responder_counts = sizes * response_rates / max(1, response_rates.max())
     order = np.argsort(-masses / np.maximum(responder_counts, 1e-9), kind="stable")
@@ -94,7 +93,7 @@ def compute_vote_weights(
         (weights * counts).sum(axis=1, dtype=np.float32),
         districts,
         participation,
-        _bound_attacker_share(config, context.sensor_cells, response_rates, (weights * counts).sum(axis=0)),
+        _bound_attacker_share(config, context.stratum_sizes, response_rates, (weights * counts).sum(axis=0)),
     )
 
 
