@@ -87,6 +87,7 @@ class ReportUploader:
         self._labelled_sensors: set[int] = set()
         self._unsent_contacts = dict.fromkeys(contacts.rows, True)  # by sensor: whether its device row is too
         self._sent_contacts: dict[int, bool] = {}  # of the upload in flight
+        self._unsynced_contacts: dict[int, dict[int, bool]] = {}  # by UploadReceipt.contact_batch
         self._is_slow, self._is_turn_of_labels = True, False
 
     def add_report(self, sensor: int) -> None:
@@ -126,7 +127,9 @@ class ReportUploader:
 
     def stop_uploads(self) -> None:
         self._unsent_contacts |= dict.fromkeys(self._sent_contacts, True)
-        self._attempt, self._sent_contacts = None, {}
+        for contacts in self._unsynced_contacts.values():
+            _merge_contacts(self._unsent_contacts, contacts)
+        self._attempt, self._sent_contacts, self._unsynced_contacts = None, {}, {}
         self._regular.sent_s = self._urgent.sent_s = None
         self._queue.shares.backlog_starts_s.pop(self._cloud, None)
         self._queue.shares.paused_sensors.pop(self._cloud, None)
@@ -157,6 +160,7 @@ class ReportUploader:
         if lane.sent_bytes >= SLOW_UPLOAD_SIZE_BYTES:
             self._is_slow = round_trip_s >= SLOW_ROUND_TRIP_S
         if not receipt.is_urgent:
+            self._retain_unsynced_contacts(receipt.contact_batch)
             self._sent_contacts, self._received_sequence = {}, self._sequence
             if receipt.is_stored:
                 self._queue.set_stored_sequence(self._cloud, self._sequence)
@@ -164,6 +168,12 @@ class ReportUploader:
             self._schedule_upload(
                 lane, self._is_slow * min(PAUSE_ROUND_TRIP_COUNT * round_trip_s, MAX_PAUSE_S)
             )
+
+    def _retain_unsynced_contacts(self, batch: int) -> None:
+        held, self._unsynced_contacts = self._unsynced_contacts, {}
+        if batch:
+            self._unsynced_contacts = {number: held.get(number, {}) for number in (batch - 1, batch)}
+            _merge_contacts(self._unsynced_contacts[batch], self._sent_contacts)
 
     def _has_backlog(self) -> bool:
         return self._sequence < self._queue.end_sequence or bool(self._unsent_contacts)
@@ -242,6 +252,11 @@ class ReportUploader:
                 )
                 return later + reports
         return reports
+
+
+def _merge_contacts(contacts: dict[int, bool], added: dict[int, bool]) -> None:
+    for sensor, has_device in added.items():
+        contacts[sensor] = has_device or contacts.get(sensor, False)
 
 
 def _get_size_bytes(reports: list[ForwardedReport]) -> int:

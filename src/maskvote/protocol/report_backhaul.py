@@ -135,6 +135,8 @@ class UploadReceipt(_Message, frozen=True, tag=106):
     except those that it refuses for good. The upload has spent `queued_s` in that node.
 
     `arrival_proofs` are by sequence number, for the reports that lacked one, and prove `arrival_s`.
+
+    The contacts are in `contact_batch`, and are synced once a receipt has 0 there, or a number 2 higher.
     """
 
     attempt: int
@@ -143,6 +145,7 @@ class UploadReceipt(_Message, frozen=True, tag=106):
     is_urgent: bool = False
     arrival_s: _Uint32 = 0
     arrival_proofs: dict[_Sequence, _Proof] = {}
+    contact_batch: int = 0
 
 
 class LabelledSensors(_Message, frozen=True, tag=114):

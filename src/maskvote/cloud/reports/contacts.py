@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.reports.replicated_table import ReplicatedTable
+from maskvote.cloud.reports.write_back import WriteBackBuffer
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.report_backhaul import CONTACT_ROW, EARLY_FETCH_CURSOR, MAX_CLOCK_DIFFERENCE_S
 from maskvote.runtime.host import Host
@@ -22,10 +23,17 @@ class ContactTable:
     """`row_type` starts with the fields `sensor` and `contact_s`."""
 
     def __init__(
-        self, host: Host, state: ClusterState, clock: ClusterClock, name: str, row_type: np.dtype[np.void]
+        self,
+        host: Host,
+        state: ClusterState,
+        clock: ClusterClock,
+        name: str,
+        row_type: np.dtype[np.void],
+        buffer: WriteBackBuffer,
     ) -> None:
         self._state, self._clock, self.row_type = state, clock, row_type
-        self.table = ReplicatedTable(host, name, self._merge_chunks, SENSORS_PER_KEY)
+        self.table = ReplicatedTable(host, name, self._merge_chunks, SENSORS_PER_KEY, buffer)
+        self.get_batch_number = buffer.get_batch_number
         self._rows: Contacts = np.zeros(0, self.row_type)
         self._listeners: list[Callable[[NDArray[np.intp]], object]] = []
         for key, value in reversed(scan_intact_rows(host.store, name)[0]):

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.cloud.reports.write_back import WriteBackBuffer
 from maskvote.errors import DamagedRowError
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
@@ -24,7 +25,15 @@ MergeFunction = Callable[[bytes, bytes], bytes]
 class ReplicatedTable:
     """Row `key` belongs to the sensors from `key * sensors_per_key` on. An absent row is empty."""
 
-    def __init__(self, host: Host, name: str, merge: MergeFunction, sensors_per_key: int = 1) -> None:
+    def __init__(
+        self,
+        host: Host,
+        name: str,
+        merge: MergeFunction,
+        sensors_per_key: int = 1,
+        buffer: WriteBackBuffer | None = None,
+    ) -> None:
+        self._store = buffer or host.store
         self._host, self.name, self._merge, self._sensors_per_key = host, name, merge, sensors_per_key
         migrate_table(host.store, name)
         self._digests: Digests = np.zeros(0, DIGEST_TYPE)  # by key; 0 for an absent row
@@ -69,7 +78,7 @@ class ReplicatedTable:
         if key < self._next_loaded_key and not self.has_row(key) and key not in self._damaged_keys:
             return b""
         try:
-            return self._host.store.get(self.name, key) or b""
+            return self._store.get(self.name, key) or b""
         except DamagedRowError:
             record_damage(self._host, self.name, key)
             self.delete_row(key)
@@ -91,12 +100,12 @@ class ReplicatedTable:
     def replace_row(self, key: int, held: bytes, value: bytes) -> None:
         """`value` is the result of a merge with the `held` row."""
         if value != held:
-            self._host.store.put(self.name, key, value)
+            self._store.put(self.name, key, value)
             self._announce_change(key, value)
 
     def delete_row(self, key: int) -> None:
         """The other cloud nodes' rows take its place, unless they delete theirs too."""
-        self._host.store.delete(self.name, key, key + 1)
+        self._store.delete(self.name, key, key + 1)
         self.deletion_count += 1
         self._announce_change(key, b"")
 

@@ -18,6 +18,7 @@ from maskvote.cloud.reports.replicated_table import MergeFunction, ReplicatedTab
 from maskvote.cloud.reports.skipped_reports import SKIPPED_TABLE
 from maskvote.cloud.reports.tokens import TOKEN_KEY_TABLE, TokenKeys
 from maskvote.cloud.reports.uploads import CURSOR_TABLE, UploadReader
+from maskvote.cloud.reports.write_back import WriteBackBuffer
 from maskvote.cloud.state.assignments import list_sensor_gateways
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol import report_backhaul as messages
@@ -45,8 +46,10 @@ class ReportService:
         self._keyring, self._clock_id = Keyring(state, credentials.signing_key), b""
         admission = ReportAdmission(host, state, self._keyring, self._tokens)
         self.records, self.migrated = admission.records, admission.migrated
-        self.contacts = ContactTable(host, state, self.clock, CONTACT_TABLE, messages.CONTACT_ROW)
-        self.devices = ContactTable(host, state, self.clock, DEVICE_TABLE, DEVICE_ROW)
+        # No gateway would repeat the rows of a backup or of a first copy, so those are not deferred.
+        buffer = WriteBackBuffer(host, lambda: self.is_current, lambda: state.fleet.sensor_count)
+        self.contacts = ContactTable(host, state, self.clock, CONTACT_TABLE, messages.CONTACT_ROW, buffer)
+        self.devices = ContactTable(host, state, self.clock, DEVICE_TABLE, DEVICE_ROW, buffer)
         self.pages = PageDistributor(host, state)
         tables = self.records, self.migrated, self.contacts.table, self.devices.table
         self.tables = {table.name: table for table in tables}
