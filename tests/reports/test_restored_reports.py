@@ -226,7 +226,7 @@ def create_cluster_with_alarm():
     reports = cluster.leader.reports
     reports.migrated.merge_row(0, msgspec.msgpack.encode(MigratedState(bytes(52), [(1, 1, 150, 9)])))
     reports.devices.table.merge_row(0, bytes(64 * reports.devices.row_type.itemsize))
-    cluster.leader.host.flush()
+    cluster.scheduler.run_for(0.1)  # The device row is written back.
     cluster.save_backup()
     return cluster
 
