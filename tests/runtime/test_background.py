@@ -3,7 +3,7 @@ from functools import partial
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from maskvote.runtime.background import MAX_SUSPENSION_S, BackgroundScheduler
+from maskvote.runtime.background import MAX_SUSPENSION_S, STEP_DURATION_S, BackgroundScheduler
 from tests.runtime.fakes import ManualClock
 
 STEP_S = 1 / 16
@@ -12,7 +12,8 @@ STEP_S = 1 / 16
 def test_suspension_defers_due_callbacks_and_keeps_their_order():
     clock, calls = ManualClock(), []
     background = BackgroundScheduler(clock)
-    background.call_in_order(partial(calls.append, "immediate"))
+    background.call_in_order(partial(calls.append, "before"))
+    clock.advance_time()
     background.suspend()
     background.call_later(0.1, partial(calls.append, "timer"))
     cancelled = background.call_later(0.1, partial(calls.append, "cancelled"))
@@ -21,9 +22,9 @@ def test_suspension_defers_due_callbacks_and_keeps_their_order():
     background.call_in_order(partial(calls.append, "first message"))
     background.resume()
     background.call_in_order(partial(calls.append, "second message"))
-    assert calls == ["immediate"]
+    assert calls == ["before"]
     clock.advance_time()
-    assert calls == ["immediate", "timer", "first message", "second message"]
+    assert calls == ["before", "timer", "first message", "second message"]
 
 
 def test_suspension_ends_without_resume_and_is_not_extended():
@@ -35,6 +36,21 @@ def test_suspension_ends_without_resume_and_is_not_extended():
     background.suspend()
     clock.advance_time(10 * MAX_SUSPENSION_S)
     assert times_s == [MAX_SUSPENSION_S]
+
+
+def test_timer_runs_within_a_burst_of_callbacks():
+    clock, calls = ManualClock(), []
+    background = BackgroundScheduler(clock)
+
+    def merge_rows():
+        clock.time_s += STEP_DURATION_S
+        calls.append("rows")
+
+    clock.call_later(1.5 * STEP_DURATION_S, partial(calls.append, "deadline"))
+    for _ in range(4):
+        background.call_in_order(merge_rows)
+    clock.advance_time(1)
+    assert calls == ["rows", "rows", "deadline", "rows", "rows"]
 
 
 @settings(derandomize=True, max_examples=100, deadline=None)

@@ -17,7 +17,7 @@ from maskvote.cloud.gateways.certifier import Certifier
 from maskvote.cloud.gateways.counted_votes import find_latest_round
 from maskvote.cloud.gateways.fan_out import FanOut
 from maskvote.cloud.gateways.gateway_session import GatewaySession
-from maskvote.cloud.gateways.publisher import Publisher, precompute_round
+from maskvote.cloud.gateways.publisher import PREPARATION_DELAY_S, Publisher, precompute_round
 from maskvote.cloud.gateways.relay import Relay
 from maskvote.cloud.gateways.revocations import RevocationPublisher
 from maskvote.cloud.gateways.round_deadline import find_announced_deadline
@@ -58,7 +58,7 @@ __all__ = ["CloudNode", "NotLeaderError", "RoundStatus"]
 
 logger = logging.getLogger(__name__)
 
-# A follower first relays the new version to the gateways.
+# A follower first relays the new version to the gateways. After a round, it prepares when the leader does.
 FAILOVER_PREPARATION_DELAY_S = 1.0
 
 # They copy the reports between cloud nodes. They depend on each other's order, but not on the log's messages.
@@ -444,7 +444,9 @@ class CloudNode:
             if (record := self.log.get_intact_record(index)) is not None:
                 self._announce_entry(index, record)
         if self._announced_index < self.log.commit_index and not self.log.is_leader:
-            self.host.clock.call_later(FAILOVER_PREPARATION_DELAY_S, self._prepare_failover)
+            background = self.host.background
+            delay_s = PREPARATION_DELAY_S if background.is_suspended else FAILOVER_PREPARATION_DELAY_S
+            background.call_later(delay_s, self._prepare_failover)
         self._announced_index = self.log.commit_index
         if self.log.is_leader and not self._was_leader:
             self.host.record_event("leader_ready", index=self.index)

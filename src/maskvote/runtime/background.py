@@ -9,6 +9,8 @@ from maskvote.runtime.clock import Callback, Clock, Timer
 # In any interval, background work waits for at most half of that interval plus half of this time. One
 # suspension thus lasts at most this long, however long a round stalls and however often rounds commit.
 MAX_SUSPENSION_S = 1.0
+# Waiting callbacks run for this long per iteration of the event loop, and share a sync.
+STEP_DURATION_S = 0.004
 
 
 @dataclass
@@ -50,8 +52,9 @@ class BackgroundScheduler:
         return task
 
     def call_in_order(self, callback: Callback) -> None:
-        """Run `callback` now, or else after the callbacks that are waiting."""
-        self._run_task(_Task(callback))
+        """Run `callback` after those that are waiting, so that a burst of them cannot delay a deadline."""
+        self._due_tasks.append(_Task(callback))
+        self._schedule_step()
 
     def suspend(self) -> None:
         """A call during a suspension does not extend it."""
@@ -79,15 +82,18 @@ class BackgroundScheduler:
             task.callback()
 
     def _schedule_step(self) -> None:
-        if self._due_tasks and not self._is_step_scheduled:
+        if self._due_tasks and not (self._is_step_scheduled or self.is_suspended):
             self._is_step_scheduled = True
             self._clock.call_later(0, self._run_step)
 
     def _run_step(self) -> None:
-        """Run one task per iteration of the event loop, which reads the sockets in between."""
-        self._is_step_scheduled = False
-        if not self.is_suspended:
-            task = self._due_tasks.popleft()
+        end_s = self._clock.get_time_s() + STEP_DURATION_S
+        try:
+            while self._due_tasks and not self.is_suspended:
+                if (callback := self._due_tasks.popleft().callback) is not None:
+                    callback()
+                if self._clock.get_time_s() >= end_s:
+                    break
+        finally:
+            self._is_step_scheduled = False
             self._schedule_step()
-            if task.callback is not None:
-                task.callback()

@@ -32,7 +32,7 @@ class OpenLabelMigration:
         self._checked_hashes: _Hashes = ()
 
     def run_check(self) -> None:
-        self._host.clock.call_later(CHECK_INTERVAL_S, self.run_check)
+        self._host.background.call_later(CHECK_INTERVAL_S, self.run_check)
         state = self._state
         if not (state.log.is_leader and self._clock.is_confirmed and get_report_key_table(state).is_upgraded):
             return

@@ -156,7 +156,7 @@ class Retrainer:
         """Start a schedule if one is due, now and from then on."""
         state, log = self._state, self._state.log
         interval_s = max(CHECK_INTERVAL_S, CHECK_INTERVAL_S_PER_SENSOR * state.fleet.sensor_count)
-        self._host.clock.call_later(interval_s, self.run_check)
+        self._host.background.call_later(interval_s, self.run_check)
         is_watching = get_release_policy(state).retrains_on_drift and self._field.monitor.is_ready
         self._drift = self._find_drift() if is_watching else ""
         can_commit = log.is_leader and not self._is_proposing and log.get_wait_reason() is None

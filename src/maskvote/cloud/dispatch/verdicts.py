@@ -79,7 +79,7 @@ class VerdictWatcher:
     def _schedule_step(self, delay_s: float) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        self._timer = self._host.clock.call_later(delay_s, self._run_step)
+        self._timer = self._host.background.call_later(delay_s, self._run_step)
 
     def _run_step(self) -> None:
         self.handle_log_change()

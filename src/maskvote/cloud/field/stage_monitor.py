@@ -153,7 +153,7 @@ class StageMonitor:
                 delay_s = STEP_DELAY_S
             else:
                 self._propose_verdict()
-        self._host.clock.call_later(delay_s, self.run_check)
+        self._host.background.call_later(delay_s, self.run_check)
 
     def _has_lasted(self, sleep_count: int) -> bool:
         staged = self._state.releases.staged

@@ -53,6 +53,8 @@ PLAN_PARTS = ("version", "learning", "trusted", "parameters")
 # The preparation waits until the version has reached the gateways, which is the latency that counts.
 PREPARATION_DELAY_S = 0.2
 UPDATES_PER_STEP = 512  # They take about 40 ms, after which the first confirmations are read.
+# A smaller fleet has this many steps, so that followers and gateways work while later updates are built.
+UPDATE_STEP_COUNT, MIN_UPDATES_PER_STEP = 8, 40
 FOLLOWER_ENCODING_DELAY_S = 0.5  # It first relays the version to the gateways.
 MEASUREMENT_BATCH_SIZE, MEASUREMENT_INTERVAL_S = 8, 0.01
 # A gateway's deadline is late by its update's transfer time, so a slower update is followed by the schedule.
@@ -401,10 +403,11 @@ class Publisher:
     def _select_step(self, gateways: list[int]) -> tuple[list[int], list[int]]:
         """Return the connected gateways that one step can serve, and those that remain."""
         sessions = self.sessions
-        connected = [gateway for gateway in gateways[:UPDATES_PER_STEP] if gateway in sessions]
+        size = min(UPDATES_PER_STEP, max(MIN_UPDATES_PER_STEP, len(sessions) // UPDATE_STEP_COUNT))
+        connected = [gateway for gateway in gateways[:size] if gateway in sessions]
         nodes = [(gateway, sessions[gateway].generation) for gateway in connected]
         count = count_affordable_gateways(self._state, nodes)
-        return connected[:count], connected[count:] + gateways[UPDATES_PER_STEP:]
+        return connected[:count], connected[count:] + gateways[size:]
 
     def _skip_other_gateways_keys(self, gateway: int, session: GatewaySession) -> None:
         """Count the published state as sent, if it differs only in keys that are not in the assignment."""
@@ -422,7 +425,7 @@ class Publisher:
     def _schedule_encoding(self) -> None:
         """A follower encodes the assignments too, so that it can send patches as soon as it leads."""
         if self._encoding_timer is None:
-            self._encoding_timer = self._host.clock.call_later(
+            self._encoding_timer = self._host.background.call_later(
                 FOLLOWER_ENCODING_DELAY_S, self._encode_assignments
             )
 
@@ -433,7 +436,7 @@ class Publisher:
             for gateway in selected:
                 get_encoded_assignment(state, gateway, self.sessions[gateway].generation)
             if self._unencoded_gateways:
-                self._encoding_timer = self._host.clock.call_later(0, self._encode_assignments)
+                self._encoding_timer = self._host.background.call_later(0, self._encode_assignments)
         else:
             self._unencoded_gateways = []
 

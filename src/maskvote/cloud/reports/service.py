@@ -1,6 +1,7 @@
 """Joins the parts of this package, and routes a cloud node's sessions, messages and log changes to them."""
 
 from collections.abc import Callable
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,6 +31,7 @@ from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Callback, Host
 
 TICK_INTERVAL_S = 1.0
+TOKENS_PER_STEP = 64  # They take about 3 ms.
 UNREPORTED_TIMEOUT_S = 86400
 MAX_PAUSE_S = 60.0  # A longer one counts like a restart for the districts that have reported.
 # The gateways' queues wait this long for an incomplete copy, since inserting a row is far cheaper than
@@ -59,7 +61,7 @@ class ReportService:
         self.records.add_listener(self._request_deleted_record)
         self.records.on_loss, self.records.on_conflict = self._request_sensor_reports, self._announce_conflict
         self._gateways: dict[str, None] = {}  # an ordered set
-        self._sent_token = b""
+        self._sent_token, self._gateways_without_token = b"", dict[str, None]()
         self._reading_start_s = host.duration_clock.get_time_s()  # of the gateways' queues
         self._tick_s = host.clock.get_time_s()
         self._load_callbacks: list[Callback] = []
@@ -169,7 +171,7 @@ class ReportService:
                 self._host.send(peer, messages.ClockReply(message.sent_s, time_s))
             case messages.ClockReply():
                 self.clock.handle_reply(peer, message)
-                self._host.background.call_in_order(self._send_token)
+                self._send_token()
             case messages.ClockProofRequest():
                 self._host.send(peer, self._build_clock_proof(message))
             case messages.TokenKey():
@@ -256,15 +258,33 @@ class ReportService:
 
     def _send_token(self, new_gateway: str | None = None) -> None:
         """Send a new token to all gateways, or the current one to `new_gateway`."""
-        if not self.clock.is_confirmed:
+        if (message := self._create_token()) is None:
             return
-        time_s = self.clock.get_time_s()
-        message = messages.TimeToken(self._tokens.create_token(time_s), time_s)
-        if message.token != self._sent_token:
-            self._sent_token = message.token
-            self._host.broadcast(list(self._gateways), message)
-        elif new_gateway is not None:
+        if new_gateway is not None:
             self._host.send(new_gateway, message)
+        if message.token != self._sent_token:
+            if not self._gateways_without_token:
+                self._host.background.call_later(0, self._send_next_tokens)
+            self._sent_token = message.token
+            self._gateways_without_token |= {name: None for name in self._gateways if name != new_gateway}
+
+    def _send_next_tokens(self) -> None:
+        """Each step reads the time again, since gateways date their contacts by it."""
+        if (message := self._create_token()) is None:
+            self._sent_token, self._gateways_without_token = b"", {}
+            return
+        gateways = list(islice(self._gateways_without_token, TOKENS_PER_STEP))
+        self._host.broadcast(gateways, message)
+        for gateway in gateways:
+            del self._gateways_without_token[gateway]
+        if self._gateways_without_token:
+            self._host.background.call_later(0, self._send_next_tokens)
+
+    def _create_token(self) -> messages.TimeToken | None:
+        if not self.clock.is_confirmed:
+            return None
+        time_s = self.clock.get_time_s()
+        return messages.TimeToken(self._tokens.create_token(time_s), time_s)
 
     def _request_deleted_record(self, sensor: int) -> None:
         """The gateways may have the only other copies of the latest reports."""
