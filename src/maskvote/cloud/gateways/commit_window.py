@@ -16,16 +16,16 @@ _CLOUD_NAMES = tuple(map(get_cloud_name, range(CLOUD_NODE_COUNT)))
 class CommitWindow:
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._is_open = False
+        self.is_open = False
         self._unconfirmed_gateways: set[int] = set()
 
     def open_window(self) -> None:
-        self._is_open, self._unconfirmed_gateways = True, set()
+        self.is_open, self._unconfirmed_gateways = True, set()
         self._announce_state()
 
     def close_window(self) -> None:
-        if self._is_open:
-            self._is_open = False
+        if self.is_open:
+            self.is_open = False
             self._announce_state()
 
     def await_gateways(self, gateways: Iterable[int]) -> None:
@@ -46,6 +46,6 @@ class CommitWindow:
 
     def _announce_state(self) -> None:
         """The notice promises nothing, so it does not wait for a sync."""
-        notice = CommitNotice(self._is_open)
+        notice = CommitNotice(self.is_open)
         self._host.transport.send(_CLOUD_NAMES, notice)
         self.handle_notice(notice)

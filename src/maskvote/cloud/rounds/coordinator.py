@@ -144,6 +144,7 @@ class Coordinator:
             self._adopt_deadline()
             self._adopt_delay()
         else:
+            self._publisher.commit_window.close_window()
             self._publisher.send_schedule()
         if self.get_phase() not in ("finished", "paused"):
             self._start_deadline_timer()
@@ -205,6 +206,8 @@ class Coordinator:
             if (session := self._publisher.sessions.get(gateway)) is not None:
                 session.record_late_report(self._host.clock.get_time_s())
         else:
+            if self.collection.current_pass.is_suspended and self.get_remaining_s() < MIN_EARLY_PASS_LEAD_S:
+                self._open_commit_window()  # The first tallies can precede the deadline's timer.
             self.collection.handle_report(gateway, report)
 
     def _is_own_district(self, gateway: int, district: int) -> bool:
@@ -331,8 +334,14 @@ class Coordinator:
 
     def _record_collection_start(self) -> None:
         self._host.record_event("collection_started", round_number=self._round_number, attempt=self.attempt)
-        if self.delay_reason is None and not self._publisher.measure_backhaul().is_slow:
-            self._publisher.commit_window.open_window()
+        self._open_commit_window()
+
+    def _open_commit_window(self) -> None:
+        """A delayed round, or one on slow lines, waits for the gateways and not for this node's CPU."""
+        publisher = self._publisher
+        is_due = self.delay_reason is None and not publisher.commit_window.is_open
+        if is_due and not publisher.measure_backhaul().is_slow:
+            publisher.commit_window.open_window()
 
     def _start_collection(self, early_deadline_s: float | None = None) -> None:
         if self.collection is not None:
