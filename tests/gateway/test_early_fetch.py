@@ -197,6 +197,14 @@ def test_a_wiped_gateway_serves_one_replay_with_new_keys_and_keeps_the_sensor(wa
     assert {item.gateway_index for item in network.transmissions} == {0} and len(network.transmissions) == 4
 
 
+def test_the_stored_contact_refuses_a_replay_after_a_restart():
+    network, index = create_network()
+    network.run_wake(network.boot_sensor(index))
+    network.clock.advance_time(2)
+    network.start_gateway(0, network.kill_gateway(0))
+    assert list_codes(send_request(network, index, network.transmissions[0].data)) == [coap.UNAUTHORIZED]
+
+
 def test_a_replay_invalidates_no_challenge():
     network, index = create_network()
     network.run_wake(network.boot_sensor(index))
