@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from maskvote.cloud.reports.contacts import SENSORS_PER_KEY
 from maskvote.cloud.state import commands
 from maskvote.protocol.report_backhaul import CONTACT_ROW, EARLY_FETCH_CURSOR
 from tests.reports.report_harness import ReportCluster, create_report
@@ -46,5 +47,16 @@ def test_an_early_fetch_counts_only_as_a_sensors_first_contact():
     assert expected[2] == 7
     assert all(cloud.node.reports.contacts.get_rows()[0].tolist() == expected for cloud in cluster.clouds)
     contacts, now_s = cluster.leader.reports.contacts, int(cluster.now_s)
+    contacts.add_contacts(np.array([(5, now_s, 0, EARLY_FETCH_CURSOR)], CONTACT_ROW))
+    assert contacts.take_rows(np.array([5])).tolist() == [(5, now_s, 0, 0)]
+
+
+def test_an_early_fetch_replaces_a_contact_in_the_future():
+    cluster = ReportCluster()
+    contacts, now_s = cluster.leader.reports.contacts, int(cluster.now_s)
+    rows = np.zeros(SENSORS_PER_KEY, CONTACT_ROW)
+    rows[5] = 5, now_s + 86400, 0, 0  # A wrong clock has dated it.
+    contacts.table.merge_row(0, rows.tobytes())
+    assert contacts.take_rows(np.array([5]))["contact_s"] == now_s + 86400
     contacts.add_contacts(np.array([(5, now_s, 0, EARLY_FETCH_CURSOR)], CONTACT_ROW))
     assert contacts.take_rows(np.array([5])).tolist() == [(5, now_s, 0, 0)]

@@ -71,9 +71,14 @@ class ContactTable:
         is_early = contacts["label_cursor"] == EARLY_FETCH_CURSOR
         if not is_early.any():
             return contacts
-        kept: Contacts = contacts[~is_early | (self.take_rows(contacts["sensor"])["contact_s"] == 0)]
+        kept: Contacts = contacts[~is_early | ~self._mark_past(self.take_rows(contacts["sensor"]))]
         kept["label_cursor"][kept["label_cursor"] == EARLY_FETCH_CURSOR] = 0
         return kept
+
+    def _mark_past(self, rows: Contacts) -> NDArray[np.bool_]:
+        """Return whether each row has a contact that is not in the future."""
+        times_s: NDArray[np.uint32] = rows["contact_s"]
+        return (times_s > 0) & (times_s <= self._clock.get_time_s() + MAX_CLOCK_DIFFERENCE_S)
 
     def _get_chunk(self, key: int) -> Contacts:
         if (missing_count := (key + 1) * SENSORS_PER_KEY - len(self._rows)) > 0:
@@ -96,7 +101,6 @@ class ContactTable:
     def _merge_chunks(self, held: bytes, other: bytes) -> bytes:
         """The later contact wins, unless it is in the future: wrong clocks have then dated it."""
         pairs = np.frombuffer(held + other, self.row_type).reshape(2, SENSORS_PER_KEY)
-        times_s = pairs["contact_s"]
-        is_past = (times_s > 0) & (times_s <= self._clock.get_time_s() + MAX_CLOCK_DIFFERENCE_S)
+        is_past = self._mark_past(pairs)
         order = np.lexsort((*(pairs[name] for name in (self.row_type.names or ())[:0:-1]), is_past), axis=0)
         return np.take_along_axis(pairs, order[1:], axis=0).tobytes()
