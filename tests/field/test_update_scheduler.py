@@ -89,6 +89,25 @@ def test_a_restarted_node_is_ready_only_after_its_large_records(large_records):
     assert cluster.list_history(cloud=0) == ["1 leak"]
 
 
+@pytest.mark.parametrize("has_queued_uploads", [False, True])
+def test_the_derivation_yields_to_queued_uploads_without_starving(monkeypatch, has_queued_uploads):
+    """Each step derives one sensor, in which the node's clock advances by 50 ms."""
+    cluster = create_cluster(0.0)
+    node, derived = cluster.leader, []
+
+    def update_sensor(sensor, _):
+        node.host.clock.offset_s += 0.05
+        derived.append(sensor)
+        return update_scheduler.BATCHES_PER_STEP
+
+    monkeypatch.setattr(node.field.deriver, "update_sensor", update_sensor)
+    monkeypatch.setattr(type(node.reports), "has_queued_uploads", has_queued_uploads)
+    for sensor in range(SENSOR_COUNT):
+        node.field.monitor._queue_sensor(sensor)
+    cluster.scheduler.run_for(1)
+    assert len(set(derived)) == (3 if has_queued_uploads else SENSOR_COUNT)
+
+
 @pytest.mark.parametrize("change", ["report", "labels", "night", "error"])
 def test_an_outdated_or_failed_analysis_is_repeated(monkeypatch, change):
     """No node stores its result, so the first one after the job is that of the current inputs."""

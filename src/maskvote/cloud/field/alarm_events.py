@@ -53,6 +53,7 @@ class AlarmEvent(NamedTuple):
     restore_index: int = 0  # of the last restore after disk loss that preceded the alarm
 
 
+_INITIAL_EVENTS = AlarmEvent(False), AlarmEvent(True)
 EVENT_ROW = np.dtype(
     [(name, f"<{code}") for name, code in zip(AlarmEvent._fields, _EVENT.format[1:], strict=True)]
 )
@@ -85,7 +86,8 @@ def merge_events(held: bytes, other: bytes) -> bytes:
 
 def get_latest_event(events: Iterable[AlarmEvent], is_silence: bool = False) -> AlarmEvent:
     """Without any event of that kind, return the end of alarm 0."""
-    return max((event for event in events if event.is_silence == is_silence), default=AlarmEvent(is_silence))
+    selected = [event for event in events if event.is_silence == is_silence]
+    return max(selected) if selected else _INITIAL_EVENTS[is_silence]
 
 
 def append_event(events: list[AlarmEvent], event: AlarmEvent, reopens_alarm: bool = False) -> None:

@@ -33,9 +33,9 @@ class SensorRowIndex:
         """The enrollment of `sensor` may await the next version."""
         parts = []
         for rows, keys, entry_keys in self._chunks.values() if self._get_all_entries()[sensor] else ():
-            starts, stops = (keys.searchsorted(entry_keys + index) for index in (sensor, sensor + 1))
-            ranges = zip(starts[starts < stops].tolist(), stops[starts < stops].tolist(), strict=True)
-            parts += [rows[start:stop].tobytes() for start, stop in ranges]
+            bounds = keys.searchsorted(entry_keys + sensor), keys.searchsorted(entry_keys + (sensor + 1))
+            for index in (bounds[0] < bounds[1]).nonzero()[0].tolist():
+                parts.append(rows[bounds[0][index] : bounds[1][index]].tobytes())
         return np.frombuffer(b"".join(parts), self._table.row_type)
 
     def _get_all_entries(self) -> NDArray[np.uint32]:

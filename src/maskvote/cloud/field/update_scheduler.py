@@ -26,6 +26,9 @@ UPDATES_PER_STEP, BATCHES_PER_STEP = 32, 256  # Each step takes 10 to 20 ms.
 MAX_INLINE_SENSOR_COUNT = 256  # Fewer small records are derived about as soon as a process starts.
 FACTS_PER_JOB = 8192  # 20 records of 91 nights, or 190 first reports: 50 to 100 ms
 BACKLOG_SENSOR_COUNT = 1000
+# While uploads are queued, a step is followed by a pause of this many times its duration. The uploads then
+# get most of the event loop, and more of each sensor's reports share one derivation.
+UPLOAD_PAUSE_FACTOR, MAX_UPLOAD_PAUSE_S = 7, 0.5
 # Beside a busy event loop, each turn of a request waits for a step, and its thread 5 ms for the GIL after
 # each NumPy call. A command makes several requests, so the slowdown outlasts one by REQUEST_GAP_S.
 REQUEST_GAP_S, SLOW_STEP_DELAY_S = 0.3, 0.25
@@ -45,7 +48,7 @@ class UpdateScheduler:
         self._host, self._state, self._reports, self._deriver = host, state, reports, deriver
         self.queues, self._on_step = UpdateQueues(host.clock), on_step
         self._pool = AnalysisPool(host, self.schedule_step)
-        self._request_count, self._slow_end_s = 0, 0.0
+        self._request_count, self._slow_end_s, self._step_duration_s = 0, 0.0, 0.0
         self._is_scheduled = False
 
     @property
@@ -80,8 +83,11 @@ class UpdateScheduler:
         if can_submit or self._pool.has_results or self._has_inline_work():
             is_urgent = self.count_sensors(QueueKind.URGENT) or self.queues.has_new_reports
             is_slow = self._is_serving() and self.has_backlog and not is_urgent
+            pause_s = is_slow * SLOW_STEP_DELAY_S
+            if self._reports.has_queued_uploads:
+                pause_s = max(pause_s, min(UPLOAD_PAUSE_FACTOR * self._step_duration_s, MAX_UPLOAD_PAUSE_S))
             self._is_scheduled = True
-            self._host.background.call_later(STEP_DELAY_S + is_slow * SLOW_STEP_DELAY_S, self._run_step)
+            self._host.background.call_later(STEP_DELAY_S + pause_s, self._run_step)
 
     def _is_serving(self) -> bool:
         return self._request_count > 0 or self._host.clock.get_time_s() < self._slow_end_s
@@ -103,12 +109,13 @@ class UpdateScheduler:
         if not self._reports.is_synchronized:  # After a pause, it may lack the peers' checkpoints.
             self._is_scheduled = False
             return
+        start_s = self._host.clock.get_time_s()
         sensors = self._update_sensors()
         if self._pool.has_capacity and self._is_large_turn():
             self._submit_large_record()
         elif self._pool.has_capacity and self._is_pooling():
             self._submit_small_records()
-        self._is_scheduled = False
+        self._is_scheduled, self._step_duration_s = False, self._host.clock.get_time_s() - start_s
         self._on_step(np.array(sensors, np.intp))
         self.schedule_step()
 

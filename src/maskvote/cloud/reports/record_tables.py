@@ -53,6 +53,8 @@ def merge_arrivals(held: Table, added: Table) -> Table:
     """
     if _is_appended(held, added, ANCHOR_KEY_LENGTH):
         return np.concatenate([held, added])
+    if _is_repeated(held, added):
+        return held
     table = sort_rows(np.concatenate([held, added]))
     if (is_first := _mark_key_changes(table, ANCHOR_KEY_LENGTH)[:-1]).all():
         return table
@@ -83,6 +85,8 @@ def merge_batches(held: Table, added: Table, previous: list[Table]) -> tuple[Tab
     """
     if len(previous) == 1 and _is_appended(held, added, BATCH_KEY_LENGTH):
         return np.concatenate([held, added]), previous[0]
+    if len(previous) == 1 and _is_repeated(held, added):
+        return held, previous[0]
     table = sort_rows(np.concatenate([held, added]))
     is_change = _mark_key_changes(table, BATCH_KEY_LENGTH)
     if len(previous) == 1 and is_change.all():
@@ -154,6 +158,11 @@ def _is_appended(held: Table, added: Table, key_length: int) -> bool:
         return False
     keys = held[-1:, :key_length].tolist() + added[:, :key_length].tolist()
     return all(map(operator.lt, keys, keys[1:]))
+
+
+def _is_repeated(held: Table, added: Table) -> bool:
+    """Whether `held` ends with the `added` rows, as when a peer's record has overtaken the report."""
+    return held[-len(added) :].tobytes() == added.tobytes()
 
 
 def _mark_key_changes(table: Table, key_length: int) -> Mask:

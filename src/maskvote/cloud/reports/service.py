@@ -85,6 +85,10 @@ class ReportService:
         """Whether this node may also back up, act on alarms, and call an answer current."""
         return self.catch_up.is_current
 
+    @property
+    def has_queued_uploads(self) -> bool:
+        return self._uploads.has_queued_uploads
+
     def add_table(self, name: str, merge: MergeFunction, sensors_per_key: int = 1) -> ReplicatedTable:
         """Before `start`, add a table by sensor index that is replicated, repaired and backed up."""
         return self.tables.setdefault(name, ReplicatedTable(self._host, name, merge, sensors_per_key))
