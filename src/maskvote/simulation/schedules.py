@@ -41,7 +41,7 @@ def _average_radio_s(plan: RunPlan, verdict: Verdict, start_s: float, end_s: flo
     for rows, seconds in ((datagrams, verdict.airtime.by_datagram), (listening, listening["duration_s"])):
         is_counted = (rows["time_s"] >= start_s) & (rows["time_s"] < end_s) & is_honest[rows["sensor"]]
         total_s += float(seconds.sum(dtype=np.float64, where=is_counted))
-    return total_s / max(1, int(is_honest.sum()))
+    return round(total_s / max(1, int(is_honest.sum())), 9)  # The order of the rows varies between runs.
 
 
 def summarize_schedule(
