@@ -23,11 +23,12 @@ A shorter wait still delivers the release sooner to the sensors that poll early.
 | **The same with one sleep for all candidates, and a new order every day** | Chosen |
 
 The candidates are a sample by a secret key, like any cohort, so an attacker gains nothing by its position, its district or the time of its polls. The gateway and the leader derive the day from the
-leader's clock. Nothing is stored per sensor, so a restart or a failover of a gateway changes nothing.
+cluster's time, which no single clock can shift. Nothing is stored per sensor, so a restart or a failover of a gateway changes nothing. My first version derived the gateway's time from the version's deadline. A restart of
+all nodes resets that countdown, and would have left the gateways on a past day for good.
 
 ## When the prediction fails
 
-A step of the leader's clock into another day selects sensors that were no candidates. [Time slots](cohorts.md#rounds-or-time) had the same weakness. The leader cannot always know of a step, so
+A step of two cloud clocks into another day selects sensors that were no candidates. [Time slots](cohorts.md#rounds-or-time) had the same weakness. The leader cannot always know of a step, so
 the rounds check the result: until one longest sleep has passed, they need half of their sensors in place of a third. A fleet that misses 40% of its wakes has about 60%. With the wrong sensors, the rounds
 are delayed until enough have woken, and attackers give at most 20% of the answers. That is about what the plan already tolerates after a change of labels. A fleet that cannot reach half waits as long as before.
 The bound is on a round's answers, not on each stratum's: sensors with a leak are candidates on every day, and can supply most of that half in a labelled round.

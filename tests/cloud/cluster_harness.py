@@ -41,7 +41,7 @@ class Cluster(SimulatedCluster):
         request = CommandRequest(f"test-command-{self._command_count}", command, "", is_immediate)
         now_s = leader.host.schedule_clock.get_time_s()
         build = partial(build_command_change, anchor=ANCHOR, operator=operator, request=request, now_s=now_s)
-        leader.submit_change(build, results.append)
+        leader.submit_change(partial(build, cluster_time_s=leader.reports.clock.get_time_s()), results.append)
         return self._wait_for_result(results)
 
     def restore_after_disk_loss(self, backup, operator=FIRST_OPERATOR, lost_gateways=()):

@@ -52,19 +52,24 @@ def assert_early_schedule(cluster):
         assert not record.was_delayed
 
 
-def restart_all_nodes(cluster):
+def test_every_invited_sensor_votes_although_most_others_still_sleep():
+    assert_early_schedule(create_idle_cluster())
+
+
+def test_all_nodes_agree_on_the_candidates_after_they_restart_days_later():
+    cluster = create_idle_cluster(0)
     for machine in cluster.servers:
         machine.kill()
-        machine.boot()
+        machine.set_clock_offset(3 * KEY_LIFETIME_S)
+    cluster.boot_machines()
     wait_until(cluster, cluster.find_leader, "a leader")
+    cluster.scheduler.run_for(1.1 * cluster.state.cohort.plan.max_sleep_s)
+    assert_early_schedule(cluster)
 
 
-@pytest.mark.parametrize("has_restart", [False, True])
-def test_every_invited_sensor_votes_although_most_others_still_sleep(has_restart):
+def test_a_step_of_the_leaders_clock_alone_keeps_the_candidates():
     cluster = create_idle_cluster()
-    if has_restart:
-        restart_all_nodes(cluster)
-        cluster.scheduler.run_for(cluster.state.cohort.plan.max_sleep_s)
+    cluster.find_leader().set_clock_offset(3 * KEY_LIFETIME_S)
     assert_early_schedule(cluster)
 
 
@@ -103,9 +108,12 @@ def test_restore_waits_for_all_sensors():
     assert cluster.state.open_round.wait_s > 0.9 * cluster.state.cohort.plan.max_sleep_s
 
 
-def test_round_needs_half_of_its_sensors_while_a_clock_step_leaves_them_asleep():
+def test_round_needs_half_of_its_sensors_while_a_step_of_all_clocks_leaves_them_asleep():
     cluster = create_idle_cluster()
+    clock = cluster.leader.reports.clock
+    stepped_s = clock.get_time_s() + 3 * KEY_LIFETIME_S
     step_clocks(cluster, 3 * KEY_LIFETIME_S)
+    wait_until(cluster, lambda: clock.get_time_s() >= stepped_s, "a step of the cluster's time")
     cluster.run_command(commands.Retrain())
     rounds = finish_schedule(cluster)
     assert any(record.was_delayed for record in rounds)

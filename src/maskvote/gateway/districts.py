@@ -63,7 +63,7 @@ class ServedDistrict:
             self.next_cohort, self._candidates = cohort, {}
 
     def is_candidate(self, position: int, cohort_seed: int, time_s: float) -> bool:
-        """Return whether a schedule that starts at the leader's `time_s` invites the sensor."""
+        """Return whether a schedule that starts at the cluster's `time_s` invites the sensor."""
         assert self.next_cohort is not None
         if (key_index := self.next_cohort.get_key_index(time_s)) not in self._candidates:
             self._candidates = {

@@ -181,11 +181,9 @@ class WakePlanner:
         if version.is_training and not schedule.is_paused and min_sleep_s > period_s:
             periods, offset = divmod((sleep_s - remaining_s) / period_s, 1)
             return remaining_s + period_s * (periods + POLL_WINDOW_START + POLL_WINDOW_LENGTH * offset)
-        return min(sleep_s, self._compute_candidate_sleep_s(district, position, remaining_s, poll_s))
+        return min(sleep_s, self._compute_candidate_sleep_s(district, position, poll_s))
 
-    def _compute_candidate_sleep_s(
-        self, district: ServedDistrict, position: int, remaining_s: float, poll_s: float
-    ) -> float:
+    def _compute_candidate_sleep_s(self, district: ServedDistrict, position: int, poll_s: float) -> float:
         """Return the time until a candidate's extra poll, or infinity. `poll_s` is that to any regular one.
 
         A schedule may start at any time, and its candidates must then wake within NextCohort.max_sleep_s. No
@@ -193,7 +191,7 @@ class WakePlanner:
         """
         if (cohort := district.next_cohort) is None:
             return math.inf
-        time_s = self._intake.certified.version.deadline_s - remaining_s  # on the leader's clock
+        time_s = self._intake.reports.contacts.get_time_s()  # the cluster's time
         interval_s = cohort.plans[0].poll_interval_s / cohort.poll_count
         for day_offset, start_s in enumerate((0.0, KEY_LIFETIME_S - time_s % KEY_LIFETIME_S)):
             day_time_s = time_s + day_offset * KEY_LIFETIME_S

@@ -47,7 +47,7 @@ class NextCohort(msgspec.Struct, frozen=True):
         return self.plans[0].max_sleep_s / self.poll_count
 
     def get_key_index(self, time_s: float) -> int:
-        """Return the argument of `plan_cohort` for a schedule that starts at the leader's `time_s`."""
+        """Return the argument of `plan_cohort` for a schedule that starts at the cluster's `time_s`."""
         day = int(time_s // KEY_LIFETIME_S) % (1 << _KEY_INDEX_BITS)
         return (self.version_number << _KEY_INDEX_BITS) + day
 

@@ -46,6 +46,7 @@ def send_command(cluster, command, is_immediate=False):
     build_parts = partial(build_command_parts, anchor=ANCHOR, command=command)
     prepared = PreparedCommand(build_command_record(FIRST_OPERATOR, request), build_parts)
     asyncio.run(writes._commit_command(cluster.leader, request, prepared, FIRST_OPERATOR))
+    cluster.scheduler.run_for(0.5)  # The version reaches the gateways.
 
 
 def import_labels(cluster):

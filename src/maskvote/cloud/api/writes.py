@@ -185,6 +185,7 @@ async def _commit_command(
             now_s,
             prepared=prepared,
             precedes_contacts=precedes_contacts,
+            cluster_time_s=node.reports.clock.get_time_s(),
         )
         return node.field.stages.add_comparison(change)
 

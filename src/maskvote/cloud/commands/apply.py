@@ -62,10 +62,11 @@ def build_command_change(
     is_restore: bool = False,
     prepared: PreparedCommand | None = None,
     precedes_contacts: bool = False,
+    cluster_time_s: float | None = None,
 ) -> Change:
     """Raise InputError if the command is invalid in `state`; nothing has changed then.
 
-    `precedes_contacts` is that of `build_version_change`.
+    `precedes_contacts` and `cluster_time_s` are those of `build_version_change`.
     """
     operations = get_operations(state)
     if request.command_id in operations.command_indexes:
@@ -112,6 +113,7 @@ def build_command_change(
             topology=topology,
             has_release=has_release,
             precedes_contacts=precedes_contacts,
+            cluster_time_s=cluster_time_s,
         ).parts
         parts = {**version_parts, **parts, "learning": version_parts["learning"]}
     parts |= build_start_parts(state, request.command, now_s)

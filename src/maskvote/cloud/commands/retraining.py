@@ -113,7 +113,9 @@ def build_retrain_change(
     index, operations = state.log.next_index, state.read_part(OPERATIONS_PART, Operations)
     command_id = f"unattended:{index}"  # An operator's ID has no colon.
     parts = {
-        **build_version_change(state, start_schedule(state, state.trusted), now_s).parts,
+        **build_version_change(
+            state, start_schedule(state, state.trusted), now_s, cluster_time_s=cluster_time_s
+        ).parts,
         SCHEDULE_START_PART: ScheduleStart(index, cluster_time_s, trigger.cause),
         OPERATIONS_PART: replace(
             operations,

@@ -399,6 +399,7 @@ def _plan_open_round(
     added_missed_share: float,
     candidate_wait_s: float | None,
     now_s: float,
+    cluster_time_s: float,
 ) -> OpenRound:
     """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them.
 
@@ -449,7 +450,10 @@ def _plan_open_round(
         elapsed_s = closes_round * (current.round_period_s + max(0.0, now_s - state.version.deadline_s))
         unwoken_s = max(0.0, previous.unwoken_s - elapsed_s)
     elif state.next_cohort and not learning.is_finished and wait_s < state.cohort.plan.max_sleep_s:
-        key_index, unwoken_s = state.next_cohort.get_key_index(now_s), state.cohort.plan.max_sleep_s - wait_s
+        key_index, unwoken_s = (
+            state.next_cohort.get_key_index(cluster_time_s),
+            state.cohort.plan.max_sleep_s - wait_s,
+        )
     return OpenRound(
         wait_s > 0,
         wait_s,
@@ -504,6 +508,7 @@ def build_version_change(
     has_release: bool = False,
     local_label_share: float | None = None,
     precedes_contacts: bool = False,
+    cluster_time_s: float | None = None,
 ) -> Change:
     """Return the change that ends the open round and publishes `learning`.
 
@@ -512,6 +517,7 @@ def build_version_change(
     mask's release takes this version's number, so a plan that would end the schedule stays pending.
     `local_label_share` is that of ReviewState, if the round has measured it. With `precedes_contacts`, hardly
     any sensor has a wake yet, so the first contacts start again, and no round waits for sleeping sensors.
+    `cluster_time_s` selects the day's NextCohort, and defaults to `now_s`, which is this node's own time.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
     fleet = state.next_fleet if fleet is None else fleet
@@ -561,7 +567,16 @@ def build_version_change(
     if learning.is_finished and (early_start.cohort or state.log.has_part(NEXT_COHORT_PART)):
         parts[NEXT_COHORT_PART] = early_start.cohort
     open_round, period_s = (
-        _plan_open_round(state, learning, parameters, closes_round, missed_share, early_start.wait_s, now_s),
+        _plan_open_round(
+            state,
+            learning,
+            parameters,
+            closes_round,
+            missed_share,
+            early_start.wait_s,
+            now_s,
+            cluster_time_s or now_s,
+        ),
         parameters.round_period_s,
     )
     if precedes_contacts and not learning.is_finished:
