@@ -15,6 +15,7 @@ from maskvote.simulation.signals import DEFAULT_FAMILY, get_family
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "attacks"
 FULL_SIZE_FLEET = FleetTable(sensors=200_000, districts=400, size_spread=1.8, max_district_size=7000)
+METRO_FLEET = FleetTable(sensors=1_000_000, districts=200, size_spread=1.0, max_district_size=25_000)
 SKEWED_MISS_RATE = 0.88
 PLACEMENT_KEYS = ("share", "fifth", "part", "whole", "smallest", "largest", "offline", "labelled", "holders")
 
@@ -82,6 +83,7 @@ FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
         scenario, "signals", trusted_district_share=float(value) / 100
     ),
     "full_size": lambda scenario, _: replace(scenario, fleet=FULL_SIZE_FLEET),
+    "metro": lambda scenario, _: replace(scenario, fleet=METRO_FLEET),
     "d": lambda scenario, value: _set_table(scenario, "fleet", districts=int(value)),
     "n": lambda scenario, value: _set_table(scenario, "fleet", sensors=int(value)),
     "equal": lambda scenario, _: _set_table(scenario, "fleet", size_spread=0.0),
