@@ -1,12 +1,16 @@
 """The default period is the shortest that keeps the effective votes (journal/round-period.md)."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.rule_state import DISTRICT_DTYPE
+from maskvote.aggregation.weights import compute_vote_weights, count_invited_votes, limit_district_weights
 from maskvote.simulation.scenario import draw_district_sizes
-from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT
+from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT, CohortIndex, advance_cohort
 from maskvote.training.cohort_allocation import count_effective_votes, sum_channel_loads
 from maskvote.training.plan import MAX_DEFAULT_PERIOD_S, PERIOD_STEP_S, USED_VOTE_SHARE, Schedule
 from maskvote.training.plan_radio import VOTE_OCCUPANCY, estimate_downlink_airtimes
@@ -106,3 +110,33 @@ def test_a_cohort_of_the_whole_fleet_gets_the_period_that_its_busiest_channel_ne
 
 def test_a_fleet_without_active_sensors_gets_the_shortest_period():
     assert create_planner([0, 0]).choose_schedule(30, None, 10) == Schedule(30, 600, 10)
+
+
+def measure_attacker_shares(planner, schedule, is_attacker, key):
+    """Return the attackers' share of each round's weight. They never sleep, and others miss 40% of wakes."""
+    rng, config, sizes = np.random.default_rng(key), RuleConfig(), planner.cell_sizes.ravel()
+    cells, cohort = np.repeat(np.arange(len(sizes)), sizes), planner.build_cohort(schedule, key)
+    index, records, shares = CohortIndex(key, cells), np.zeros(len(planner.cell_sizes), DISTRICT_DTYPE), []
+    context = SimpleNamespace(cohort=cohort, sensor_cells=cells)
+    invited_counts = count_invited_votes(context)
+    for _ in range(schedule.round_count):
+        invited = index.list_invited(cohort, 0)
+        voters = invited[is_attacker[invited] | (rng.random(len(invited)) < 0.6)]
+        weights = compute_vote_weights(config, context, invited_counts, records, {0: voters})
+        vote_weights = limit_district_weights(config, weights).cells.ravel()[cells[voters]]
+        shares.append(vote_weights[is_attacker[voters]].sum() / vote_weights.sum())
+        records, cohort = weights.districts, advance_cohort(cohort, cells, voters)
+    return np.array(shares)
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["smallest", "largest"])
+def test_the_default_period_gives_attackers_no_more_weight_than_a_long_one(order):
+    planner, sensor_sizes = create_labelled_planner(FULL_SIZE, (0, 0, 1)), np.repeat(FULL_SIZE, FULL_SIZE)
+    is_attacker = np.zeros(len(sensor_sizes), np.bool_)
+    is_attacker[np.argsort(order * sensor_sizes, kind="stable")[: len(sensor_sizes) // 5 : 2]] = True
+    default = choose_default_schedule(planner)
+    shares, unlimited_shares = (
+        np.concatenate([measure_attacker_shares(planner, schedule, is_attacker, key) for key in range(3)])
+        for schedule in (default, replace(default, round_period_s=1e9))
+    )
+    assert shares.mean() < unlimited_shares.mean() + 0.005 and shares.max() < 0.25
