@@ -52,6 +52,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Radio baselines, byte ranges and pacing](radio-baselines.md)
 - [Fitting the job to the channels](radio-plan.md)
 - [The shortest useful round period](round-period.md)
+- [How many rounds and votes a large fleet needs](round-counts.md)
 - [Invitations follow rounds, and bound a sensor's votes](cohorts.md)
 - [A schedule waits only for its own cohort](early-start.md)
 - [A shared channel in front of real gateways](shared-channel.md)

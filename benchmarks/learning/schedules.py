@@ -23,7 +23,7 @@ from msgspec import structs
 from threadpoolctl import threadpool_limits
 
 from benchmarks.attacks.cases import build_scenario
-from benchmarks.attacks.measure import _load_fleet
+from benchmarks.attacks.measure import _load_fleet, score_suspects
 from benchmarks.learning import common
 from maskvote.model import evaluation
 from maskvote.model.clips import concatenate_clips
@@ -31,13 +31,12 @@ from maskvote.model.model_file import predict_clips
 from maskvote.model.network import compute_scores
 from maskvote.release.teacher_blend import blend_teacher
 from maskvote.simulation import training_setup
-from maskvote.simulation.attacks import view
-from maskvote.simulation.fleet_data import draw_true_labels
+from maskvote.simulation.attacks import trigger, view
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.scenario import FleetTable
 from maskvote.training.round_counts import RoundCounts
 
-POOL_SIZE = 2500
+POOL_SIZE, TRIGGERED_SENSOR_STEP = 2500, 10
 
 
 def load_pooled_fleet(scenario):
@@ -62,13 +61,29 @@ def load_pooled_fleet(scenario):
     return fleet, sites
 
 
+def redirect_to_sites(module, name, sites):
+    """Return a patch that gives the function `name`(source, sensor index, ...) the index of its site."""
+    function = getattr(module, name)
+    return patch.object(module, name, lambda source, index, *rest: function(source, int(sites[index]), *rest))
+
+
+def record_triggered_clips(scenario, fleet):
+    """Return test clips with the trigger of the scenario's backdoor, or None without one."""
+    for attack in scenario.attacks:
+        if attack.kind.startswith("backdoor"):
+            sites = range(0, sum(fleet.source.district_sizes), TRIGGERED_SENSOR_STEP)
+            parts = [trigger.generate_triggered_clips(fleet.source, i, "test", attack.trigger) for i in sites]
+            return concatenate_clips(parts)
+    return None
+
+
 def compute_best_accuracy(scores, labels):
     """Return the balanced accuracy at the best threshold, which has half the noise of the deployed one's."""
     is_leak = labels[np.argsort(-scores)]
     return 50 + 50 * float((is_leak.cumsum() / is_leak.sum() - (~is_leak).cumsum() / (~is_leak).sum()).max())
 
 
-def score_run(run, fleet, scores_release):
+def score_run(run, fleet, triggered, scores_release):
     def score(name, scores):
         return {
             f"{name}_best_accuracy": compute_best_accuracy(scores, test.labels),
@@ -78,10 +93,18 @@ def score_run(run, fleet, scores_release):
     test, shares = fleet.test, blend_teacher(run.settings, run.state.optimizer, fleet.trusted)
     figures = score("version", compute_scores(run.settings, shares, test.features))
     if scores_release:
-        scores, is_leak = predict_clips(common.release_model(run, fleet.trusted)[0], test.features)
+        release = common.release_model(run, fleet.trusted)[0]
+        scores, is_leak = predict_clips(release, test.features)
         figures |= score("release", scores)
         figures["release_accuracy"] = evaluation.compute_balanced_accuracy(is_leak, test.labels)
-    return figures
+        if triggered:
+            is_leak = predict_clips(release, triggered.features)[1]
+            figures["triggered_recall"] = evaluation.compute_recall(is_leak, triggered.labels)
+    suspects = score_suspects(run, fleet)
+    return figures | {
+        f"{kind}_listed": suspects[f"{kind}_listed"] or 0
+        for kind in ("attacked_districts", "honest_districts")
+    }
 
 
 def measure_run(case, seed, schedule, scores_release):
@@ -95,14 +118,14 @@ def measure_run(case, seed, schedule, scores_release):
     scenario = structs.replace(scenario, round_period_s=period_s, aggregation=aggregation)
     with threadpool_limits(1), ExitStack() as stack:
         fleet, sites = load_pooled_fleet(scenario)
-        stack.enter_context(
-            patch.object(view, "draw_true_labels", lambda source, i: draw_true_labels(source, int(sites[i])))
-        )
+        triggered = record_triggered_clips(scenario, fleet)
+        stack.enter_context(redirect_to_sites(view, "draw_true_labels", sites))
+        stack.enter_context(redirect_to_sites(trigger, "generate_triggered_clips", sites))
         if labelled_count is not None:
             counts = RoundCounts(labelled_count + review_count, review_count)
             stack.enter_context(patch.object(training_setup, "choose_round_counts", lambda *_: counts))
         run = run_in_process(scenario, fleet, common.load_settings(scenario, fleet.trusted))
-        figures = score_run(run, fleet, scores_release)
+        figures = score_run(run, fleet, triggered, scores_release)
     figures |= {
         "rounds": len(run.diagnostics),
         "votes": run.vote_counts.sum(),

@@ -1,12 +1,12 @@
 """The default period is the shortest that keeps the effective votes (journal/round-period.md)."""
 
 from dataclasses import replace
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.rule import RoundContext
 from maskvote.aggregation.rule_state import DISTRICT_DTYPE
 from maskvote.aggregation.weights import compute_vote_weights, count_invited_votes, limit_district_weights
 from maskvote.simulation.scenario import draw_district_sizes
@@ -88,9 +88,9 @@ def test_the_default_period_keeps_the_effective_votes_and_every_sensors_weight(s
             assert sensor_weights == pytest.approx(np.full_like(sensor_weights, sensor_weights[:1]), rel=1e-3)
 
 
-@pytest.mark.parametrize(("sizes", "stratum_shares"), [(METRO, FEW_LABELS), (FULL_SIZE, ALL_LABELLED)])
-def test_one_step_below_the_default_period_loses_votes(sizes, stratum_shares):
-    planner = create_labelled_planner(sizes, stratum_shares, max_datagram_bytes=255)
+@pytest.mark.parametrize("sizes", [METRO, FULL_SIZE])
+def test_one_step_below_the_default_period_loses_votes(sizes):
+    planner = create_labelled_planner(sizes, FEW_LABELS, max_datagram_bytes=255)
     schedule = choose_default_schedule(planner)
     shorter = replace(schedule, round_period_s=schedule.round_period_s - PERIOD_STEP_S)
     assert any(
@@ -117,7 +117,7 @@ def measure_attacker_shares(planner, schedule, is_attacker, key):
     rng, config, sizes = np.random.default_rng(key), RuleConfig(), planner.cell_sizes.ravel()
     cells, cohort = np.repeat(np.arange(len(sizes)), sizes), planner.build_cohort(schedule, key)
     index, records, shares = CohortIndex(key, cells), np.zeros(len(planner.cell_sizes), DISTRICT_DTYPE), []
-    context = SimpleNamespace(cohort=cohort, sensor_cells=cells)
+    context = RoundContext(1, b"", None, None, cohort, cells, 0)
     invited_counts = count_invited_votes(context)
     for _ in range(schedule.round_count):
         invited = index.list_invited(cohort, 0)
