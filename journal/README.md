@@ -15,6 +15,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Review rounds on the cluster](review-schedule.md)
 - [The threshold follows the fleet's background](threshold.md)
 - [One distillation rounds the mask and removes backdoors](release-distillation.md)
+- [A release is chosen for its coded size](release-size.md)
 - [The release gate uses held-out trusted clips](release-gate.md)
 - [Uncertain clips](uncertain-clips.md)
 - [Starting a cluster from a model file](start-from-model.md)

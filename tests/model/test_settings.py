@@ -50,7 +50,6 @@ def test_widest_network_fits_the_mask_codec():
 def test_large_fleet_has_its_own_defaults_which_options_override():
     small, large = (create_settings(create_clip_pair(), 0, sensor_count=count) for count in (1000, 200_000))
     assert large.distillation_step_count > small.distillation_step_count
-    assert small.initial_mask_bias > large.initial_mask_bias == 0
     assert not create_settings(
         create_clip_pair(), 0, sensor_count=200_000, **TINY_NETWORK
     ).distillation_step_count

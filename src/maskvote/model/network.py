@@ -152,11 +152,13 @@ def run_highest_view(network: MaskedNetwork, features: Floats) -> ForwardPass:
     )
 
 
-def run_backward(network: MaskedNetwork, forward: ForwardPass, logit_errors: Floats) -> list[Floats]:
-    """Return the derivatives of logit_errors[n] @ logits with respect to each of forward.outputs."""
+def run_backward(
+    network: MaskedNetwork, forward: ForwardPass, logit_errors: Floats, first_layer: int = 0
+) -> list[Floats]:
+    """Return the derivatives of logit_errors[n] @ logits with respect to forward.outputs[first_layer:]."""
     hidden_index = len(network.matrices) - 2
     errors = [logit_errors.astype(np.float32).reshape(1, -1, 1)]
-    for index in range(len(network.matrices) - 1, 0, -1):
+    for index in range(len(network.matrices) - 1, first_layer, -1):
         outputs = forward.outputs[index - 1]
         values = _multiply(errors[-1], network.matrices[index].T)
         is_active = outputs > 0
@@ -174,9 +176,9 @@ def run_backward(network: MaskedNetwork, forward: ForwardPass, logit_errors: Flo
 
 
 def compute_weight_gradients(forward: ForwardPass, errors: list[Floats]) -> list[Floats]:
-    """Return the gradient with respect to each layer's masked weights, in settings.layer_shapes."""
+    """Return the gradients by the masked weights of the last len(errors) layers, in settings.layer_shapes."""
     gradients, ones = [], np.ones(errors[0].shape[0] * errors[0].shape[1], np.float32)
-    for inputs, layer_errors in zip(forward.inputs, errors, strict=True):
+    for inputs, layer_errors in zip(forward.inputs[-len(errors) :], errors, strict=True):
         rows = layer_errors.reshape(-1, layer_errors.shape[2])
         gradient = np.empty((inputs.shape[2] + BIAS_ROW_COUNT, rows.shape[1]), np.float32)
         np.matmul(inputs.reshape(-1, inputs.shape[2]).T, rows, out=gradient[:-BIAS_ROW_COUNT])

@@ -28,12 +28,12 @@ GENERATION_STEP_COUNT = 10
 ALLOWED_DROP, MIN_MARGIN, MAX_MARGIN = 0.2, -1.0, 3.0
 # A noise that covers more than this share of a clip's own sound masks it. No student can find that leak, and
 # trying to costs accuracy, so such a noise has no offspring and a lower weight.
-MAX_MASKED_SHARE, MASKING_NOISE_WEIGHT = 0.4, 0.15
+MAX_MASKED_SHARE, MASKING_NOISE_WEIGHT = 0.4, 0.2
 # Where the two bounds conflict, a missed leak is the worse error.
 UPPER_BOUND_WEIGHT = 0.2
 # A noise has this many offspring per logit by which the student's shortfall exceeds MIN_SHORTFALL.
 OFFSPRING_PER_LOGIT, MIN_SHORTFALL, MAX_OFFSPRING_SHARE = 20, 2.0, 0.7
-RANDOM_NOISE_WEIGHT, OFFSPRING_WEIGHT = 0.5, 3.0  # in the loss; a clip without a noise weighs 1
+RANDOM_NOISE_WEIGHT, OFFSPRING_WEIGHT = 0.7, 4.5  # in the loss; a clip without a noise weighs 1
 MUTATION_DEVIATION, CENTER_MUTATION_DEVIATION = 0.1, 0.02
 
 

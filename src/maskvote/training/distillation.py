@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.model.clips import LabelledClips
-from maskvote.model.mask import clip_shares, get_kept_shares, get_lowest_share, get_release_spacing
+from maskvote.model.mask import clip_shares, get_lowest_share, get_release_spacing
 from maskvote.model.network import (
     Floats,
     apply_mask,
@@ -119,17 +119,19 @@ def distill_mask(
     batches: Iterable[Batch],
     step_count: int,
     rounded_layers: list[int],
+    bias: Floats | float = 0.0,
+    learning_rate: float = LEARNING_RATE,
 ) -> Floats:
-    """Return shares float32[W] that have a release's values in `rounded_layers`, starting from `teacher`."""
+    """Return shares float32[W] that have a release's values in `rounded_layers`, starting from `teacher`.
+
+    `bias` [W] is added to each step's direction, which has an RMS of 1 in each layer.
+    """
     spacing, lowest = np.float32(get_release_spacing(settings)), np.float32(get_lowest_share(settings))
     signs = np.sign(generate_weights(settings))
     is_rounded: NDArray[np.bool_] = np.repeat(
         np.isin(np.arange(len(settings.layer_sizes)), rounded_layers), settings.layer_sizes
     )
     student, momentum, is_free = teacher.copy(), np.zeros_like(teacher), np.ones_like(teacher)
-    bias = np.zeros_like(teacher)
-    if settings.initial_levels and settings.mask_bits_per_weight == 1:
-        bias += settings.initial_mask_bias * (2 * get_kept_shares(settings, settings.initial_levels) - 1)
     for step, batch in zip(range(step_count), batches, strict=False):
         progress = step / step_count
         offsets = np.rint(student / spacing) - student / spacing  # to the nearest mask value, in spacings
@@ -138,12 +140,14 @@ def distill_mask(
             student += spacing * offsets * (1 - is_free)
         network = apply_mask(settings, student)
         forward = run_forward(network, batch.features)
-        errors = run_backward(network, forward, batch.compute_errors(forward.logits))
+        first_layer = 0 if is_free[: settings.layer_sizes[0]].any() else 1  # The patch layer costs the most.
+        errors = run_backward(network, forward, batch.compute_errors(forward.logits), first_layer)
+        gradient = np.concatenate(compute_weight_gradients(forward, errors), axis=None)
         momentum *= MOMENTUM
-        momentum -= signs * np.concatenate(compute_weight_gradients(forward, errors), axis=None)
+        momentum[-len(gradient) :] -= signs[-len(gradient) :] * gradient
         is_feasible = np.where(momentum < 0, student > lowest, student < 1)
         change = orthogonalize_layers(settings, momentum * is_free * is_feasible)
         change += bias + progress * (0.5 * np.sign(offsets) - offsets) * is_rounded
-        rate = LEARNING_RATE * spacing**0.5 * min(1, (step + 1) / WARMUP_STEP_COUNT)
+        rate = learning_rate * spacing**0.5 * min(1, (step + 1) / WARMUP_STEP_COUNT)
         student = clip_shares(settings, student + rate * (1 - RATE_DECAY * progress) * change * is_free)
     return np.where(is_rounded, spacing * np.rint(student / spacing), student)

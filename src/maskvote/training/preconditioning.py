@@ -28,7 +28,9 @@ def orthogonalize_layers(settings: TrainingSettings, direction: Floats) -> Float
     signs = np.sign(generate_weights(settings))
     result = direction * signs
     for layer in split_layers(settings, result):
-        matrix = layer / (np.linalg.norm(layer) + 1e-12)
+        if not (norm := np.linalg.norm(layer)):
+            continue
+        matrix = layer / (norm + 1e-12)
         for _ in range(NEWTON_SCHULZ_STEP_COUNT):
             gram = matrix.T @ matrix
             matrix = 3.4445 * matrix + matrix @ (2.0315 * gram @ gram - 4.775 * gram)

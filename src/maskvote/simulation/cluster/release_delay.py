@@ -14,9 +14,9 @@ from maskvote.release.computation import compute_release
 from maskvote.runtime.host import ResultT, Timer
 from maskvote.simulation.cluster.shared_state import get_shared_state
 
-# The whole computation took 54 s for 4,000 steps at the default width. benchmarks/time_table shows both the
+# The whole computation took 34 s for 3,000 steps at the default width. benchmarks/time_table shows both the
 # charged and the measured time.
-DISTILLATION_STEP_S = 54 / 4000
+DISTILLATION_STEP_S = 34 / 3000
 POLL_INTERVAL_S = 0.01
 
 
