@@ -25,6 +25,20 @@ def test_only_synced_writes_survive_a_restart(tmp_path):
     assert SqliteStore(tmp_path).scan("rows") == [(0, b"\0"), (3, b"\3"), (4, b"\4")]
 
 
+def test_prepared_syncs_overwrite_the_wal_and_commit_no_pending_write(tmp_path):
+    store, wal_sizes = SqliteStore(tmp_path), []
+    for number in range(6):
+        store.prepare_syncs()
+        store.put("rows", 0, bytes([number]) * 10_000)
+        store.sync()
+        wal_sizes.append((tmp_path / f"{STORE_FILE_NAME}-wal").stat().st_size)
+    assert len(set(wal_sizes[1:])) == 1
+    store.put("rows", 1, b"unsynced")
+    store.prepare_syncs()
+    store.close()
+    assert SqliteStore(tmp_path).scan("rows") == [(0, b"\5" * 10_000)]
+
+
 def test_second_process_is_refused(tmp_path):
     store = SqliteStore(tmp_path)
     with pytest.raises(StorageError, match="in use"):

@@ -35,6 +35,7 @@ from maskvote.runtime.scrubbing import start_scrubbing
 CLOUD_NAMES = tuple(get_cloud_name(index) for index in range(CLOUD_NODE_COUNT))
 NONCE_SIZE_BYTES = 16
 RADIO_REPORT_INTERVAL_S = 300.0
+MIN_CHECKPOINT_LEAD_S = 1.0  # A preparation closer to the deadline precedes a request.
 
 
 class GatewayNode:
@@ -135,6 +136,8 @@ class GatewayNode:
             case messages.RoundPreparation():
                 self._reporter.handle_preparation(message)
                 self._finish_update()
+                if self.intake.get_remaining_s() > MIN_CHECKPOINT_LEAD_S:
+                    self.host.call_after_sync(self.host.store.prepare_syncs)
             case messages.SharedClipGroups():
                 if self._nonce is None and self._held.review.apply_clip_groups(message.groups):
                     self._send_state(CLOUD_NAMES)

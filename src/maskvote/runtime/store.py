@@ -59,6 +59,9 @@ class Store(Protocol):
 
     def sync(self) -> None: ...
 
+    def prepare_syncs(self) -> None:
+        """Do the periodic work now that would otherwise slow one of the next syncs."""
+
     def verify_rows(self, start: RowId, max_size_bytes: int) -> tuple[list[RowId], RowId | None]:
         """Return the damaged rows among about `max_size_bytes` from `start`, and the next row, if any."""
 
@@ -151,6 +154,13 @@ class SqliteStore:
     def sync(self) -> None:
         if self._connection.in_transaction or self._failure is not None:
             self._commit_transaction()
+
+    def prepare_syncs(self) -> None:
+        """Checkpoint and restart the WAL. The next syncs then overwrite it, which changes no metadata."""
+        if not self._connection.in_transaction:
+            self._execute("PRAGMA wal_checkpoint(PASSIVE)")
+            self._execute("BEGIN")
+            self._commit_transaction()  # The first commit after a checkpoint also syncs the WAL's header.
 
     def verify_rows(self, start: RowId, max_size_bytes: int) -> tuple[list[RowId], RowId | None]:
         damaged_rows: list[RowId] = []

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 
@@ -20,7 +21,7 @@ from maskvote.cloud.state.assignment_cache import (
     get_encoded_assignment,
 )
 from maskvote.cloud.state.assignments import get_district_gateways, list_gateway_districts
-from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.cluster_state import ClusterState, build_version_change
 from maskvote.cloud.state.invitations import (
     get_district_cohorts,
     get_district_next_cohorts,
@@ -125,12 +126,20 @@ def get_level_diff(state: ClusterState, base_number: int) -> bytes | None:
     return diffs.get(base_number)
 
 
+def _fill_planner_caches(state: ClusterState) -> None:
+    """Build a next version and discard it. A schedule's last one plans the next schedule's cohort."""
+    is_last = state.version.publication.step + 1 >= state.parameters.settings.round_count
+    with suppress(Exception):  # The collection reports any error that it meets too.
+        build_version_change(state, replace(state.learning, is_finished=is_last), state.version.deadline_s)
+
+
 def precompute_round(state: ClusterState) -> bool:
     """Cache everything that closing the open round needs and its votes do not change; False on failure."""
     try:
         get_round_plan(state)
     except Exception:  # The collection meets the same error, and reports it.
         return False
+    state.compute_cached("planned_version", ["version"], partial(_fill_planner_caches, state))
     get_invited_sensors(state, 0)
     get_district_gateways(state)
     get_layout(state.parameters.settings, state.version.number + 1)

@@ -277,6 +277,7 @@ class Coordinator:
         is_due = self.collection is None and self.get_remaining_s() >= MIN_EARLY_PASS_LEAD_S
         if is_due and self._publisher.is_published() and not self._publisher.measure_backhaul().is_slow:
             self._start_collection(early_deadline_s=self.deadline_s)
+            self._host.call_after_sync(self._host.store.prepare_syncs)
         else:
             self._host.record_event("early_pass_ended", round_number=self._round_number, has_probes=False)
 

@@ -71,6 +71,9 @@ class SimulatedDisk:
         for put in puts:
             self.on_synced_put(*put)
 
+    def prepare_syncs(self) -> None:
+        """There is no periodic work."""
+
     def verify_rows(self, start: RowId, max_size_bytes: int) -> tuple[list[RowId], RowId | None]:
         rows = sorted((table, key) for table, values in self.durable.items() for key in values)
         return [

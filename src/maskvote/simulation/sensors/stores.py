@@ -29,6 +29,9 @@ class DiscardingStore:
     def sync_step(self) -> None:
         pass
 
+    def prepare_syncs(self) -> None:
+        """There is no periodic work."""
+
     def verify_rows(self, start: RowId, max_size_bytes: int) -> tuple[list[RowId], RowId | None]:
         return [], None
 
