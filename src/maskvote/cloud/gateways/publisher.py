@@ -54,8 +54,8 @@ PLAN_PARTS = ("version", "learning", "trusted", "parameters")
 # The preparation waits until the version has reached the gateways, which is the latency that counts.
 PREPARATION_DELAY_S = 0.2
 UPDATES_PER_STEP = 512  # They take about 40 ms, after which the first confirmations are read.
-# A smaller fleet has this many steps, so that followers and gateways work while later updates are built.
-UPDATE_STEP_COUNT, MIN_UPDATES_PER_STEP = 8, 40
+# The steps double from this size, so that followers and gateways work while later updates are built.
+MIN_UPDATES_PER_STEP = 40
 FOLLOWER_ENCODING_DELAY_S = 0.5  # It first relays the version to the gateways.
 MEASUREMENT_BATCH_SIZE, MEASUREMENT_INTERVAL_S = 8, 0.01
 # A gateway's deadline is late by its update's transfer time, so a slower update is followed by the schedule.
@@ -412,7 +412,7 @@ class Publisher:
     def _select_step(self, gateways: list[int]) -> tuple[list[int], list[int]]:
         """Return the connected gateways that one step can serve, and those that remain."""
         sessions = self.sessions
-        size = min(UPDATES_PER_STEP, max(MIN_UPDATES_PER_STEP, len(sessions) // UPDATE_STEP_COUNT))
+        size = min(UPDATES_PER_STEP, max(MIN_UPDATES_PER_STEP, len(sessions) - len(gateways)))
         connected = [gateway for gateway in gateways[:size] if gateway in sessions]
         nodes = [(gateway, sessions[gateway].generation) for gateway in connected]
         count = count_affordable_gateways(self._state, nodes)
