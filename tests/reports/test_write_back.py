@@ -9,6 +9,7 @@ from maskvote.cloud.reports.contacts import CONTACT_TABLE
 from maskvote.cloud.reports.write_back import WriteBackBuffer
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import SqliteStore
+from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.reports.report_harness import ReportCluster
 from tests.runtime.fakes import ManualClock, RecordingTransport
 
@@ -84,3 +85,33 @@ def test_power_cut_of_all_cloud_nodes_loses_no_contact(monkeypatch, contact_coun
     cluster.scheduler.run_for(5)
     for cloud in cluster.clouds:
         assert cloud.node.reports.contacts.get_rows().tolist() == expected.tolist()
+
+
+def test_requested_stop_stores_the_contacts(monkeypatch):
+    cluster = create_cluster(monkeypatch)
+    send_contacts(cluster, 1)
+    cloud = cluster.clouds[0]
+    expected = cloud.node.reports.contacts.table.get_row(0)
+    assert cloud.disk.get(CONTACT_TABLE, 0) != expected
+    cloud.node.stop()
+    cloud.cut_power()
+    assert cloud.disk.get(CONTACT_TABLE, 0) == expected
+
+
+@pytest.mark.parametrize("silent_day_count", [1.9, 2.5])
+def test_crash_without_the_standby_that_heard_a_sensor_raises_no_silent_alarm(monkeypatch, silent_day_count):
+    cluster = AlarmCluster()
+    cluster.report_nights(0, "Q")
+    monkeypatch.setattr(write_back, "INTERVAL_PER_SENSOR_S", 1000)
+    cluster.set_time(0, 8 + 24 * silent_day_count)
+    cluster.report_batches(0, [create_batch("Q", get_time_s(2))], gateway=1)
+    for machine in (*cluster.clouds, cluster.gateways[1]):
+        machine.cut_power()
+    for cloud in cluster.clouds:
+        cloud.boot()
+    cluster.set_time(2, 22)
+    cluster.wait_for(lambda: cluster.take_snapshot().reported_districts[0])
+    cluster.scheduler.run_for(70)
+    silent_sensors = {alarm.sensor_id for alarm in cluster.list_alarms().alarms}
+    assert cluster.sensors[2].name in silent_sensors
+    assert cluster.sensors[0].name not in silent_sensors

@@ -23,5 +23,10 @@ def run_cloud(config: CloudConfig, hooks: ShellHooks = ShellHooks()) -> None:  #
         return await start_api(node, config)
 
     run_node(
-        config, "cloud", hooks, lambda host: CloudNode(host, config, credentials, genesis), start_services
+        config,
+        "cloud",
+        hooks,
+        lambda host: CloudNode(host, config, credentials, genesis),
+        start_services,
+        CloudNode.stop,
     )

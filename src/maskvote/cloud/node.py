@@ -182,6 +182,11 @@ class CloudNode:
         self._handle_log_change()
         self._apply_log_change()
 
+    def stop(self) -> None:
+        """Call before a requested exit, so that the gateways need not repeat any contact."""
+        self.reports.contacts.buffer.write_all_rows()
+        self.host.flush()
+
     def _repair_row(self, table: str, key: int) -> None:
         if table in LOG_TABLES:
             self.log.repair_row(table, key)

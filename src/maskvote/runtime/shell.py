@@ -72,6 +72,7 @@ def run_node(
     hooks: ShellHooks,
     create_node: Callable[[Host], NodeT],
     start_services: Callable[[NodeT], Awaitable[object]],
+    stop_node: Callable[[NodeT], object] = lambda node: None,
 ) -> None:
     """Block until SIGTERM or SIGINT. A storage failure or a failed state transition raises instead."""
     raise_descriptor_limit()
@@ -102,6 +103,7 @@ def run_node(
             hooks.on_start(node)
         gc.freeze()  # A full collection of the imported modules would pause a round for tens of ms.
         await stopped
+        stop_node(node)
 
     # One BLAS thread: the matrices are small, and threaded sums would depend on the core count.
     with threadpool_limits(1):

@@ -10,13 +10,24 @@ from maskvote.cloud.reports.replicated_table import ReplicatedTable
 from maskvote.cloud.reports.write_back import WriteBackBuffer
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.report_backhaul import CONTACT_ROW, EARLY_FETCH_CURSOR, MAX_CLOCK_DIFFERENCE_S
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import scan_intact_rows
 
 CONTACT_TABLE, DEVICE_TABLE = "sensor_contacts", "sensor_devices"
 SENSORS_PER_KEY = 64
+# A contact that replaces an older one is written at once. A sensor is silent only after twice this time, so
+# a crash leaves a sensor's whole sleep for its next contact, and the end of a silence has its contact stored.
+MAX_REPLACED_AGE_S = MAX_SLEEP_S
 
 Contacts = NDArray[np.void]
+
+
+def get_genesis_time_s(state: ClusterState) -> int:
+    def read_time_s() -> int:
+        return 0 if (record := state.get_record(0)) is None else int(record.time_s)
+
+    return state.compute_cached("genesis_time", [], read_time_s)
 
 
 class ContactTable:
@@ -33,7 +44,7 @@ class ContactTable:
     ) -> None:
         self._state, self._clock, self.row_type = state, clock, row_type
         self.table = ReplicatedTable(host, name, self._merge_chunks, SENSORS_PER_KEY, buffer)
-        self.get_batch_number = buffer.get_batch_number
+        self.buffer = buffer
         self._rows: Contacts = np.zeros(0, self.row_type)
         self._listeners: list[Callable[[NDArray[np.intp]], object]] = []
         for key, value in reversed(scan_intact_rows(host.store, name)[0]):
@@ -93,10 +104,17 @@ class ContactTable:
             self.table.merge_row(key, chunk.tobytes())
             return
         stored = np.frombuffer(value or bytes(chunk.nbytes), self.row_type)
-        sensors = np.flatnonzero(stored != chunk) + key * SENSORS_PER_KEY
+        offsets = np.flatnonzero(stored != chunk)
+        if self.table.name == CONTACT_TABLE and self._has_old_contact(chunk["contact_s"][offsets]):
+            self.buffer.write_row(CONTACT_TABLE, key)
         chunk[:] = stored
         for listener in self._listeners:
-            listener(sensors)
+            listener(offsets + key * SENSORS_PER_KEY)
+
+    def _has_old_contact(self, times_s: NDArray[np.uint32]) -> bool:
+        """The silence of a sensor without a contact counts from the genesis, or later."""
+        times_s = np.where(times_s > 0, times_s, get_genesis_time_s(self._state))
+        return bool((times_s < self._clock.get_time_s() - MAX_REPLACED_AGE_S).any())
 
     def _merge_chunks(self, held: bytes, other: bytes) -> bytes:
         """The later contact wins, unless it is in the future: wrong clocks have then dated it."""

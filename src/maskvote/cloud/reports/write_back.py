@@ -1,7 +1,7 @@
 """Writes the contact tables in batches (journal/contact-write-back.md).
 
 A contact has 16 bytes, but a sync writes at least two pages of 32 kB, and a checkpoint writes them again.
-Nothing is lost in a crash: each gateway repeats the contacts of the batches that may not have been stored.
+After a crash, each gateway repeats the contacts of the batches that may not have been stored.
 """
 
 from collections.abc import Callable
@@ -46,6 +46,16 @@ class WriteBackBuffer:
         for key in range(start, stop):
             self._discard_row((table, key))
         self._host.store.delete(table, start, stop)
+
+    def write_row(self, table: str, key: int) -> None:
+        """Pass the row to the store now, if it is buffered."""
+        if (value := self._open_rows.get((table, key)) or self._closed_rows.get((table, key))) is not None:
+            self._discard_row((table, key))
+            self._host.store.put(table, key, value)
+
+    def write_all_rows(self) -> None:
+        for row_id in sorted({*self._open_rows, *self._closed_rows}):
+            self.write_row(*row_id)
 
     def _discard_row(self, row_id: RowId) -> None:
         self._open_rows.pop(row_id, None)
