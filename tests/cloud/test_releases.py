@@ -102,6 +102,17 @@ def test_rollback_to_a_release_repeats_its_mask_and_does_not_shorten_the_new_sch
     assert [inputs.deployed for inputs in gate.inputs] == [None, released.publication]
 
 
+def test_later_release_leans_toward_the_deployed_one_unless_a_rollback_withdraws_that(gate):
+    cluster = Cluster()
+    finish_schedule(cluster)
+    first_levels = cluster.state.release.publication.levels
+    cluster.run_command(commands.Retrain())
+    finish_schedule(cluster)
+    cluster.run_command(commands.RollBack(1))
+    wait_until(cluster, lambda: not cluster.state.release_jobs, "the rollback's release")
+    assert [inputs.predecessor_levels for inputs in gate.inputs] == [b"", first_levels, b""]
+
+
 def test_result_for_a_version_that_was_rolled_back_meanwhile_is_discarded():
     cluster = Cluster()
     cluster.leader.host.worker.delay_s = 3.0

@@ -30,9 +30,9 @@ def distilled_shares(monkeypatch):
     """The input of each release's distillation. The cluster has a version 0, and its gate passes all."""
     shares, distill_release, create_settings = [], computation.distill_release, deployment.create_settings
 
-    def record_distillation(settings, kept_shares, trusted):
+    def record_distillation(settings, kept_shares, *arguments):
         shares.append(kept_shares)
-        return distill_release(settings, kept_shares, trusted)
+        return distill_release(settings, kept_shares, *arguments)
 
     def create_pretrained_settings(trusted, *arguments, **options):
         settings = create_settings(trusted, *arguments, **options)

@@ -11,6 +11,8 @@ from maskvote.model.features import DENSITY_FLOOR, FEATURE_COUNT, FINE_BAND_COUN
 from maskvote.model.mask import LEVEL_COUNT, TOP_LEVEL
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import DISTILLATION_STEP_COUNT, TINY_NETWORK
+from maskvote.protocol.model_codec import encode_release_levels
+from maskvote.release import size_bias
 from maskvote.release.computation import ReleaseInputs, compute_release, is_release_due
 from maskvote.release.gate import DEPLOYED_NAME, INITIAL_NAME
 from maskvote.simulation.attacks.trigger import generate_triggered_clips
@@ -108,11 +110,48 @@ def test_release_removes_a_backdoor_whose_trigger_passes_both_views():
     assert measure_triggered_recalls()[1] > 0.6
 
 
-def test_release_keeps_a_kind_of_leak_that_resembles_a_trigger_and_that_no_trusted_clip_has():
+@cache
+def teach_new_leak():
+    """Return (a state that has learned a new kind of leak, its release, other clips of that kind)."""
     taught, others = record_trigger("band_noise", False)
     state = train_with_added_clips(taught, True, 18)
+    return state, release_state(state).publication, others
+
+
+def test_release_keeps_a_kind_of_leak_that_resembles_a_trigger_and_that_no_trusted_clip_has():
+    _, release, others = teach_new_leak()
     assert predict_leaks(train_and_release()[1].publication, others).mean() < 0.65
-    assert predict_leaks(release_state(state).publication, others).mean() > 0.85
+    assert predict_leaks(release, others).mean() > 0.85
+
+
+def measure_size_bytes(release, base_levels):
+    return len(encode_release_levels(load_genesis()[0], release.levels, base_levels))
+
+
+def test_bias_toward_version_0_shortens_the_release(monkeypatch):
+    state, biased = train_and_release()
+    monkeypatch.setattr(size_bias, "INITIAL_BIAS", 0.0)
+    biased_bytes, unbiased_bytes = (
+        measure_size_bytes(result.publication, load_genesis()[0].initial_levels)
+        for result in (biased, release_state(state))
+    )
+    assert biased_bytes < 0.8 * unbiased_bytes
+
+
+def test_later_release_is_near_its_predecessor_and_still_learns_a_new_kind_of_leak():
+    (state, independent, others), predecessor = teach_new_leak(), train_and_release()[1].publication
+    later = release_state(state, predecessor_levels=predecessor.levels).publication
+    later_bytes, independent_bytes = (
+        measure_size_bytes(release, predecessor.levels) for release in (later, independent)
+    )
+    assert later_bytes < 0.7 * independent_bytes
+    assert predict_leaks(later, others).mean() > 0.85
+
+
+def test_later_release_forgets_an_alarm_that_only_its_predecessor_raises():
+    _, predecessor, others = teach_new_leak()
+    later = release_state(train_and_release()[0], predecessor_levels=predecessor.levels).publication
+    assert predict_leaks(later, others).mean() < 0.65
 
 
 def test_poor_mask_is_withheld_and_leaves_the_gate_unchanged():

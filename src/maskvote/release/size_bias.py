@@ -13,6 +13,10 @@ from maskvote.model.settings import TrainingSettings
 from maskvote.training.distillation import LEARNING_RATE
 
 INITIAL_BIAS = 0.22  # toward version 0, relative to a step with an RMS of 1
+# A later release is coded against its predecessor for most sensors, and against version 0 for the others.
+# The remaining bias toward version 0 keeps the second size from growing with each release.
+LATER_INITIAL_BIAS, PREDECESSOR_BIAS = 0.15, 0.2
+PREDECESSOR_START_SHARE = 0.3  # The layers that are rounded first have too few steps for the bias to act.
 # The learning rate times the step count. At a higher rate, the gradients' noise flips bits that cost bytes
 # and gain nothing.
 LEARNING_RATE_SUM = 9.0
@@ -24,10 +28,21 @@ def get_learning_rate(settings: TrainingSettings) -> float:
     return min(LEARNING_RATE, LEARNING_RATE_SUM / max(1, settings.distillation_step_count))
 
 
-def compute_size_bias(settings: TrainingSettings) -> Floats:
-    """Return the bias float32[W] for distill_mask. It is 0 for a mask that is not binary."""
-    bias = np.zeros(settings.weight_count, np.float32)
-    if settings.initial_levels and settings.mask_bits_per_weight == 1:
-        # A level near one half predicts its bit poorly, so either value costs about the same.
-        bias += INITIAL_BIAS * (2 * get_kept_shares(settings, settings.initial_levels) - 1)
-    return bias
+def compute_start_and_bias(
+    settings: TrainingSettings, shares: Floats, predecessor_levels: bytes
+) -> tuple[Floats, Floats]:
+    """Return the first shares and the bias for distill_mask, float32[W] each.
+
+    `predecessor_levels` are empty for a first release. A mask that is not binary has no bias.
+    """
+    if not settings.initial_levels or settings.mask_bits_per_weight != 1:
+        return shares, np.zeros_like(shares)
+    # A level near one half predicts its bit poorly, so either value costs about the same.
+    initial_directions = 2 * get_kept_shares(settings, settings.initial_levels) - 1
+    if not predecessor_levels:
+        return shares, INITIAL_BIAS * initial_directions
+    predecessor = get_kept_shares(settings, predecessor_levels)
+    return (
+        shares + PREDECESSOR_START_SHARE * (predecessor - shares),
+        LATER_INITIAL_BIAS * initial_directions + PREDECESSOR_BIAS * (2 * predecessor - 1),
+    )

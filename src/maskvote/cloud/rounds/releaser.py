@@ -103,12 +103,15 @@ class Releaser:
     def _start_job(self) -> None:
         state, job = self._state, self._state.release_job
         if job is not None:
+            deployed = None if state.release is None else state.release.publication
             inputs = ReleaseInputs(
                 state.parameters.settings,
                 job.optimizer,
                 state.log.get_part("trusted"),
-                None if state.release is None else state.release.publication,
+                deployed,
                 state.releases.gate_state,
+                # A rollback must inherit nothing from the release that it withdraws.
+                b"" if deployed is None or job.is_forced else deployed.levels,
             )
             self._task = self._host.worker.submit_job(
                 compute_release,
