@@ -23,13 +23,24 @@ def test_an_unambiguous_s_is_south(tmp_path, cell):
 
 
 @pytest.mark.parametrize(
-    "cell", ["#¡REF!", "#¿NOMBRE?", "#¡DIV/0!", "#N/D!", "#NON_DISPONIBILE!", "#SAKNAS", "########"]
+    "cell",
+    [
+        "#¡REF!",
+        "#¿NOMBRE?",
+        "#¡DIV/0!",
+        "#N/D!",
+        "#NON_DISPONIBILE!",
+        "#SAKNAS",
+        "#NENÍ_K_DISPOZICI",
+        "Fehler:502",
+        "########",
+    ],
 )
 def test_a_localized_spreadsheet_error_is_not_stored_as_an_address(tmp_path, cell):
     with pytest.raises(InputError, match="address"):
         read_sites(tmp_path, f"60.5;10.5;{cell}")
 
 
-@pytest.mark.parametrize("cell", ["#12", "#4 Storgata", "#B", "Storgata #3!"])
+@pytest.mark.parametrize("cell", ["#12", "#4 Storgata", "#B", "Storgata #3!", "Apt:502"])
 def test_an_address_may_have_a_number_sign(tmp_path, cell):
     read_sites(tmp_path, f"60.5;10.5;{cell}")

@@ -33,11 +33,11 @@ _EXACT_DIGIT_COUNT = 15  # of a float64; a spreadsheet writes zeros in place of 
 _IMPLAUSIBLE_ZERO_COUNT = 6
 # What databases, data frames and spreadsheets write in a column of IDs.
 _MISSING_VALUES = {"null", "(null)", "[null]", "<null>", "(blank)", "\\n", "nan", "<na>", "n/a"}
-# Such as #REF!, #¡DIV/0! and #N/D! in any language, #N/A and its usual translations, LibreOffice's Err:502,
+# Such as #REF!, #¡DIV/0! and #N/D! in any language, #N/A and its usual translations, Err:502 or Fehler:502,
 # and the number signs that stand for a value too wide for its column.
 _FORMULA_ERROR = re.compile(
     r"#[¡¿]?[^\W\d_]+([ ./_][^\W\d_]+)?(/0)?[!?]|#[^\W\d_]/[^\W\d_]"
-    r"|#(NV|HIÁNYZIK|SAKNAS|YOK)|#{3,}|Err:5\d\d",
+    r"|#(NV|HIÁNYZIK|SAKNAS|YOK|[^\W\d_]+(_[^\W\d_]+)+)|#{3,}|(Err|Error|Errore|Erro|Fehler|Fout) ?:5\d\d",
     re.IGNORECASE,
 )
 _SUMMARY_TITLES = {"total", "totals", "subtotal", "grand total", "sum"}
