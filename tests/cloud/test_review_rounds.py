@@ -224,7 +224,10 @@ def test_restore_resumes_a_finished_review_with_its_teacher():
 def test_a_rollback_withdraws_the_teacher():
     cluster = start_review()
     teacher = cluster.state.review.teacher
-    cluster.run_command(commands.RollBack(teacher.number - 3))
+    # A few rounds of two votes may change no level, and would then repeat the teacher.
+    versions = map(cluster.state.find_retained_version, range(teacher.number - 3, 0, -1))
+    target = next(version for version in versions if version.publication.levels != teacher.publication.levels)
+    cluster.run_command(commands.RollBack(target.number))
     assert cluster.state.review.teacher is None
     first_round = cluster.state.version.number + 1
     cluster.finish_schedule()
