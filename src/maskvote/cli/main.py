@@ -30,7 +30,7 @@ def _declare_global_options(
 
 def create_app(first_argument: str = "") -> typer.Typer:
     """If `first_argument` names a command, omit the others: Typer would build all their parsers."""
-    from maskvote.cli import export, load_test, nodes, operator_commands, predict, sensor, simulate, verify
+    from maskvote.cli import nodes
 
     app = typer.Typer(
         help="Train one leak detector across a fleet of sensors by voting on a binary mask.",
@@ -40,6 +40,11 @@ def create_app(first_argument: str = "") -> typer.Typer:
         pretty_exceptions_enable=False,
         rich_markup_mode=None,
     )
+    if first_argument == "gateway":  # The other commands' modules would take 8 MB of a small machine.
+        app.command("gateway")(nodes.run_gateway_command)
+        return app
+    from maskvote.cli import export, load_test, operator_commands, predict, sensor, simulate, verify
+
     commands: dict[str, Callable[..., None]] = {
         "simulate": simulate.run_simulate_command,
         "load-test": load_test.run_load_test_command,

@@ -5,7 +5,6 @@ from maskvote.gateway.node import GatewayNode
 from maskvote.protocol.config import GatewayConfig
 from maskvote.runtime.credentials import load_credentials
 from maskvote.runtime.host import Host
-from maskvote.runtime.metrics import start_metrics_server
 from maskvote.runtime.shell import ShellHooks, run_node
 
 
@@ -17,6 +16,8 @@ def run_gateway(config: GatewayConfig, hooks: ShellHooks = ShellHooks()) -> None
 
     async def start_services(node: GatewayNode) -> object:
         if config.metrics_bind_address is not None:
+            from maskvote.runtime.metrics import start_metrics_server  # Its libraries take 13 MB.
+
             await start_metrics_server(
                 config.metrics_bind_address,
                 lambda: node.host.counters,

@@ -2,7 +2,6 @@
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.spatial import KDTree
 
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, list_training_rows
@@ -43,8 +42,20 @@ def decode_fingerprints(data: bytes, field_name: str) -> Fingerprints:
     return values.reshape(-1, FINGERPRINT_SIZE)
 
 
+def _query_neighbors(
+    known: Fingerprints, queries: Fingerprints, count: int
+) -> tuple[NDArray[np.float64], NDArray[np.intp]]:
+    """Return the distances and rows of up to `count` neighbors within FINGERPRINT_TOLERANCE."""
+    from scipy.spatial import KDTree  # Gateways import this module, and SciPy takes 38 MB.
+
+    distances, rows = KDTree(known).query(
+        queries, count, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE
+    )
+    return distances, rows
+
+
 def mark_known(queries: Fingerprints, known: Fingerprints) -> NDArray[np.bool_]:
-    distances = KDTree(known).query(queries, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE)[0]
+    distances = _query_neighbors(known, queries, 1)[0]
     return np.asarray(np.isfinite(distances))
 
 
@@ -54,9 +65,7 @@ def find_original_rows(clips: LabelledClips) -> NDArray[np.intp]:
         compute_fingerprints(clips), axis=0, return_index=True, return_inverse=True
     )
     # A bounded query prunes far better than query_pairs, which takes a second for 10,000 clips.
-    neighbors = KDTree(fingerprints).query(
-        fingerprints, MAX_NEIGHBOR_COUNT, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE
-    )[1]
+    neighbors = _query_neighbors(fingerprints, fingerprints, MAX_NEIGHBOR_COUNT)[1]
     first_rows = np.append(first_rows, len(clips))  # The last row stands for a missing neighbor.
     while ((lowest_rows := first_rows[neighbors].min(axis=1)) < first_rows[:-1]).any():
         first_rows[:-1] = lowest_rows

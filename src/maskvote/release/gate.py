@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from scipy.special import bdtrc, stdtrit
 
 from maskvote.errors import InputError
 from maskvote.model.clip_copies import mark_near_copies
@@ -145,6 +144,8 @@ def measure_loss_increase(labels: Flags, candidate: Scores, reference: Scores) -
 
 def _compute_sampling_error(differences: Scores, labels: Flags) -> float:
     """Return how far the sum of `differences` exceeds its expectation at most, at PAIRED_TEST_CONFIDENCE."""
+    from scipy.special import stdtrit  # Gateways import this module, and SciPy takes 18 MB.
+
     if (clip_count := np.bincount(labels, minlength=2).min()) < 2:
         return math.inf
     variance = sum(rows.sum() * differences[rows].var(ddof=1) for rows in (labels, ~labels))
@@ -229,6 +230,8 @@ def validate_trusted_labels(
     A model that misses a new kind of leak errs in one class only, and passes. That takes enough clips of
     the other class to show that the model is right about them.
     """
+    from scipy.special import bdtrc
+
     is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
     leak_count = int(clips.labels.sum())
     if not 0 < leak_count < len(clips):
