@@ -117,6 +117,8 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Thousands of gateways: nothing quadratic, and an overload that ends](many-gateways.md)
 - [Where the missed speed limits come from](missed-speed-limits.md)
 - [From the deadline to the new version](commit-path.md)
+- [Background work waits for a commit](background-work.md)
+- [Contacts are written in batches](contact-write-back.md)
 - [Serving 200,000 sensors: latency and CPU](serving-performance.md)
 - [Server CPU per vote with small districts](gateway-cpu.md)
 - [What blocks a cloud node's event loop, and what each command takes](event-loop-stalls.md)

@@ -1,6 +1,7 @@
 # Where the missed speed limits come from
 
 Wrong answers come before speed, and some were open. So these causes are measured, and **none of the changes below is built**. Their gains are estimates.
+Since then, the [commit latency](background-work.md) and the gateway's imports have been changed.
 
 ## Commit latency
 
