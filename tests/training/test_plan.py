@@ -7,7 +7,12 @@ import pytest
 from maskvote.errors import InputError
 from maskvote.simulation.scenario import draw_district_sizes
 from maskvote.training.plan import Planner, Schedule, describe_plan
-from maskvote.training.plan_radio import MAX_OCCUPANCY, RadioSettings, estimate_airtimes
+from maskvote.training.plan_radio import (
+    MAX_OCCUPANCY,
+    RadioSettings,
+    estimate_airtimes,
+    estimate_binary_release_s,
+)
 
 FULL_SIZE = np.array(draw_district_sizes(1, 200_000, 400, 1.8, 7000))
 UNLICENSED = {
@@ -227,3 +232,13 @@ def test_a_period_that_the_channels_have_shortened_adds_no_idle_polls():
     busy, idle = create_planner(FULL_SIZE, **UNLICENSED), create_planner([100] * 100, **UNLICENSED)
     assert busy.rollout.compute_poll_interval_s(250) == busy.rollout.compute_poll_interval_s(510) == 6 * 3600
     assert idle.rollout.compute_poll_interval_s(250) == 44 * 250
+
+
+def test_the_expected_size_of_a_release_lowers_only_the_mean_radio_time():
+    generous = create_planner(FULL_SIZE, **UNLICENSED)
+    release_s, schedule = estimate_binary_release_s(generous.radio, 15_074), Schedule(30, 600.0, 200)
+    before = generous.estimate_cost(schedule)
+    after = replace(generous, expected_release_s=release_s).estimate_cost(schedule)
+    saved_s = generous.airtimes.release_s - release_s
+    assert saved_s > 0.25 and after.radio_seconds_mean == pytest.approx(before.radio_seconds_mean - saved_s)
+    assert replace(after, radio_seconds_mean=before.radio_seconds_mean) == before

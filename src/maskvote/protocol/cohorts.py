@@ -12,7 +12,7 @@ from maskvote.protocol.registry import ClusterParameters, District, Fleet
 from maskvote.protocol.versions import Version
 from maskvote.training.cohort import MAX_SLEEP_FACTOR, STRATUM_COUNT, Cohort
 from maskvote.training.plan import Planner, Schedule
-from maskvote.training.plan_radio import RadioSettings, estimate_airtimes
+from maskvote.training.plan_radio import RadioSettings, estimate_airtimes, estimate_binary_release_s
 
 UNLIMITED_RADIO = RadioSettings(bits_per_second=1e15)
 # The rest of the open round, and the wake window of the next one.
@@ -37,7 +37,9 @@ def create_planner(
         radio, settings.vote_bit_count, settings.mask_bit_count, shared_clips_size_bytes
     )
     gateways = [district.get_gateways() for district in districts]
-    return Planner(cell_sizes.reshape(-1, STRATUM_COUNT), gateways, radio, airtimes)
+    is_binary = settings.mask_bits_per_weight == 1
+    release_s = estimate_binary_release_s(radio, settings.weight_count) if is_binary else None
+    return Planner(cell_sizes.reshape(-1, STRATUM_COUNT), gateways, radio, airtimes, release_s)
 
 
 def choose_label_wait_s(planner: Planner, period_s: float) -> float:

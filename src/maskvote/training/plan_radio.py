@@ -23,6 +23,9 @@ FRAGMENT_CHECK_BYTES = 2
 EARLY_FETCH_BYTES, EARLY_REPLY_BYTES = 180, 89
 # Generous sizes of the deltas from version 0, per voted weight and per mask bit (journal/radio-plan.md).
 VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.75, 0.8
+# The mean size of a binary release. The channels are still planned for the generous size, which a rollback to
+# a release of maskvote 0.4.0 has (journal/release-size.md).
+EXPECTED_RELEASE_BITS_PER_WEIGHT = 0.4
 
 # Shares of a channel's time. Votes arrive in random numbers and releases in even slots, hence the different
 # margins to the maximum.
@@ -180,3 +183,10 @@ def estimate_airtimes(
         estimate_exchange_s(0, CERTIFICATE_BYTES / 2 + shared_clips_size_bytes)
         * bool(shared_clips_size_bytes),
     )
+
+
+def estimate_binary_release_s(radio: RadioSettings, weight_count: int) -> float:
+    """Return the mean airtime of a wake that downloads a binary release."""
+    size_bytes = CERTIFICATE_BYTES + EXPECTED_RELEASE_BITS_PER_WEIGHT * weight_count / 8
+    body_s = estimate_transfer_s(radio.bits_per_second, radio.max_datagram_bytes, size_bytes)
+    return 8 * POLL_BYTES / radio.bits_per_second + body_s
