@@ -92,6 +92,18 @@ def measure_pooled_cpu_s(host, deriver, time_s, sensor_count):
     return measure_cpu_s(host, apply_reply, sensor_count)
 
 
+def compute_digest(node):
+    deriver, digest = (
+        node.field.deriver,
+        hashlib.sha256(node.reports.records.compute_bucket_digests().tobytes()),
+    )
+    summaries = deriver.summaries.get_rows()
+    for name in sorted(set(summaries.dtype.names) - {"first_contact_s", "label_entry"}):
+        digest.update(summaries[name].tobytes())
+    digest.update(repr((deriver.history.encoded_events, sorted(node.reports.pages._pages.items()))).encode())
+    return digest.hexdigest()[:8]
+
+
 def measure_workload(directory, recorder, has_labels, sensor_count, seed):
     node, rng, forwarded = create_cluster(sensor_count, has_labels).leader, random.Random(seed), []
     host, records, deriver = node.host, node.reports.records, node.field.deriver
@@ -110,15 +122,11 @@ def measure_workload(directory, recorder, has_labels, sensor_count, seed):
             host, lambda sensor: admission.add_reports(sensor, [forwarded[sensor]], arrival), sensor_count
         )
         derivation_s = measure_cpu_s(host, deriver.update_sensor, sensor_count)
+        digest = compute_digest(node)
         pooled_s = measure_pooled_cpu_s(host, deriver, arrival.time_s, sensor_count)
-        digest = hashlib.sha256(records.compute_bucket_digests().tobytes())
-    summaries = deriver.summaries.get_rows()
-    for name in sorted(set(summaries.dtype.names) - {"first_contact_s", "label_entry"}):
-        digest.update(summaries[name].tobytes())
-    digest.update(repr((deriver.history.encoded_events, sorted(node.reports.pages._pages.items()))).encode())
     return (
         f"merge {1000 * merge_s:.2f} ms, derivation {1000 * derivation_s:.2f} ms "
-        f"({1000 * pooled_s:.2f} ms beside workers), digest {digest.hexdigest()[:8]}"
+        f"({1000 * pooled_s:.2f} ms beside workers), digest {digest}"
     )
 
 

@@ -76,6 +76,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Dating reports that are late, replayed or seen by one clock](report-dates.md)
 - [A sensor's share of a node's time](report-shares.md)
 - [Draining a backlog of reports](report-backlog.md)
+- [The throughput of reports and labels](report-throughput.md)
 - [When a cloud node has caught up](catching-up.md)
 - [Labels for single clips, and the sensor's wall clock](labels-by-position.md)
 - [Labels that a gateway forges](forged-labels.md)

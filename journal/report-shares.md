@@ -17,7 +17,7 @@ Only the chosen one was built.
 | Force the merge when the waiting reports reach a limit, and hold the upload meanwhile | A district's honest reports would wait behind it |
 | **Defer in a local table, pause the sensor at its gateways, and refuse only in congestion** | Chosen |
 
-## Design
+## The first design
 
 - A cloud node merges at once while a record is small and its sensor within 2% of the time. Otherwise the report goes to a local table, in the cursor's transaction, and all of
   that sensor's waiting reports later share one merge. Large records get 15% together, and those with a suspect batch another 15%. The derivation and the peers' merges follow a change of the row, so they are paced too.
@@ -44,4 +44,24 @@ Suspect batches therefore have their own queue. Giving them strict priority woul
 A second test then filled that queue with ordinary uncertain clips: 104 s in a fleet of 2,000. We doubled the size of a small record, to seven clips a night. That only moves the limit, and doubles what a tampered sensor below it costs per merge.
 The pacing should use a node's idle time, which needs another design.
 
-Still open: large records merge at about 3 sensors a second in each queue, also on an idle node. A backup [lacks what only the peers have deferred](bugs/backup-omits-deferred-reports.md). A node that returns from an outage merges its peers' large records without this pacing, and one derivation of a full record takes 0.1 to 0.2 s.
+## The second design
+
+Large records merged at 2.7 sensors a second, also on an idle node. The pacing also missed its aim: the expensive part is the derivation, 0.1 to 0.2 s for a full record, and a peer's row caused one without any pacing.
+
+| Option | Why not |
+|---|---|
+| Keep the shares, and also merge whenever the node is idle | A fourth fix. Each derivation still blocks the event loop, and a faster peer's rows would overload the leader |
+| Keep deferred reports only in memory, and hold the gateway's cursor | A tampered sensor would hold a district's queue, and a backup would lack those reports |
+| **Queue the derivation by the record's size, and run it in a worker** | Chosen |
+
+- The record store only decides when a sensor's 2% allow its next merge, with one timer. Its heap, its two queues and the shares of 15% are gone.
+- A large record waits in one of three queues, whatever has changed it. They take turns: those that an import, a rule or a start requires, those with a suspect batch, and the rest. Reads, readiness and label delivery await only the first.
+- A turn merges the sensor's deferred reports, and hands the record to a [worker](report-throughput.md). So merges are paced by the workers, and need no estimate.
+- They use every idle worker, and one job beside a backlog of small records or an operator's request. While uploads are queued, all derivation gets an eighth of the event loop, by measured time. All of it waits during a commit.
+- A backup makes the peers [merge what they have deferred](bugs/backup-omits-deferred-reports.md).
+
+`python -m benchmarks.report_backlog --large --sensors 500`, alternately on 8 saturated cores, listed 2.7 leaks a second in all three runs before, and 21, 39 and 26 now. With 1,000 sensors and less contention it was 61.
+One sensor with a full record now stalls a node for at most 0.11 and 0.2 s, and other districts' leaks took at most 0.8 s (two runs each).
+
+Still open: each queue is first in, first out. Tampered sensors with full, loud records therefore delay an honest large record's leak by one turn each, about 0.04 s with four workers, which is an hour for 100,000 (estimated).
+Small records do not wait for them. Archiving a full record dates it on the event loop, once per 512 batches. A fleet with 10% tampered sensors was not run.

@@ -7,12 +7,10 @@ import msgspec
 import numpy as np
 
 from maskvote.cloud.field import batch_labels, sensor_nights
-from maskvote.cloud.field.release_origins import TrainingEnd
 from maskvote.cloud.field.sensor_nights import DatedJournal, SensorNights
-from maskvote.cloud.field.summaries import MAX_NIGHT_AGE
 from maskvote.cloud.reports.records import Record
 from maskvote.field.night_calendar import DAY_S, load_calendar
-from maskvote.field.nights import Night
+from maskvote.field.nights import MAX_NIGHT_AGE, Night
 from maskvote.protocol.field_messages import LABEL_ROW
 from maskvote.protocol.label_pages import LabelPage, compute_batch_checksum
 
@@ -20,14 +18,18 @@ EVALUATION_WINDOW_S = 90 * DAY_S
 
 
 class AnalysisInputs(msgspec.Struct, frozen=True, gc=False):
-    """`label_rows` are packed LABEL_ROWs. With `has_pages`, the sensor has labels, or has had some."""
+    """`label_rows` are packed LABEL_ROWs. With `has_pages`, the sensor has labels, or has had some.
+
+    The last two fields are those of a TrainingEnd, whose module would triple a worker's start-up time.
+    """
 
     record: bytes
     migrated_nights: list[Night]
     label_rows: bytes
     has_pages: bool
     time_zone: str
-    training_end: TrainingEnd
+    training_entry: int
+    training_end_s: float
 
 
 class UnsignedPages(msgspec.Struct, frozen=True, gc=False):
@@ -75,7 +77,9 @@ def analyze_record(inputs: AnalysisInputs, now_s: int) -> Analysis:
             for stored, date in chain(*groups.values())
             if stored.release == release and date.time_s + EVALUATION_WINDOW_S > now_s
         ]
-        labelled = batch_labels.select_evaluated_batches(rows, recent, *inputs.training_end)
+        labelled = batch_labels.select_evaluated_batches(
+            rows, recent, inputs.training_entry, inputs.training_end_s
+        )
     return Analysis(
         nights=sensor_nights.build_nights(journals, inputs.migrated_nights, calendar, now_s),
         release=release,

@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.field.alarm_events import Cause
-from maskvote.cloud.field.summaries import MAX_NIGHT_AGE
 from maskvote.field.night_calendar import DAY_S, NightCalendar
+from maskvote.field.nights import MAX_NIGHT_AGE
 from maskvote.protocol.field_messages import Rows
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.state.cluster_state import ClusterState
-from maskvote.field.nights import HISTORY_NIGHT_COUNT
+from maskvote.field.nights import HISTORY_NIGHT_COUNT, MAX_NIGHT_AGE
 from maskvote.protocol.field_messages import Rows
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
@@ -12,7 +12,6 @@ from maskvote.runtime.store import scan_intact_rows
 
 SUMMARY_TABLE = "sensor_summaries"
 CHUNK_ROW_COUNT = 32
-MAX_NIGHT_AGE = 3  # days after which a sensor's latest night no longer counts as recent
 OUTDATED = 1  # as `due_s`
 
 _HISTORY_FIELDS = [
