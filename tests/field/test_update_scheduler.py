@@ -76,7 +76,8 @@ def test_large_records_delay_no_small_record_and_no_read(monkeypatch):
     cluster.wait_for(lambda: cluster.list_alarms().leak_count == SENSOR_COUNT - 1)
 
 
-def test_a_restarted_node_is_ready_only_after_its_large_records(large_records):
+def test_a_restarted_node_is_ready_only_after_its_large_records(monkeypatch, large_records):
+    monkeypatch.setattr(analysis_pool, "JOB_TIMEOUT_S", 2000.0)
     cluster = create_cluster(1000.0)
     large_records()
     cluster.report_nights(0, "LLL")
@@ -87,6 +88,17 @@ def test_a_restarted_node_is_ready_only_after_its_large_records(large_records):
     cloud.host.background_workers[0].delay_s = 3.0
     cluster.wait_for(lambda: cloud.node.field.monitor.is_ready)
     assert cluster.list_history(cloud=0) == ["1 leak"]
+
+
+def test_a_hanging_worker_withholds_an_alarm_only_until_the_timeout(large_records):
+    cluster = create_cluster(30.0)
+    large_records()
+    cluster.report_nights(0, "LLL")
+    assert not cluster.list_history()
+    cluster.scheduler.run_for(analysis_pool.JOB_TIMEOUT_S)
+    assert cluster.list_history() == ["1 leak"]
+    cluster.scheduler.run_for(30)  # The cancelled job delivers no result.
+    assert cluster.leader.field.monitor.is_idle
 
 
 @pytest.mark.parametrize("has_queued_uploads", [False, True])
@@ -111,6 +123,7 @@ def test_the_derivation_yields_to_queued_uploads_without_starving(monkeypatch, h
 @pytest.mark.parametrize("change", ["report", "labels", "night", "error"])
 def test_an_outdated_or_failed_analysis_is_repeated(monkeypatch, change):
     """No node stores its result, so the first one after the job is that of the current inputs."""
+    monkeypatch.setattr(analysis_pool, "JOB_TIMEOUT_S", 2000.0)
     cluster = create_cluster(20.0)
     cluster.set_time(0, hour=4)
     monkeypatch.setattr(update_scheduler, "MAX_INLINE_SENSOR_COUNT", 0)

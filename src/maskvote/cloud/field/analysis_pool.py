@@ -11,6 +11,7 @@ from maskvote.runtime.host import Callback, Host, Timer
 
 JOBS_PER_WORKER = 2  # The second one starts without waiting for the event loop.
 WORKER_IDLE_TIMEOUT_S = 60.0
+JOB_TIMEOUT_S = 10.0  # A job takes up to 0.2 s. Its cancellation replaces a process that hangs.
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +55,7 @@ class AnalysisPool:
         index = min(range(len(workers)), key=self._job_counts.__getitem__)
 
         def finish_job(analyses: Sequence[Analysis | None]) -> None:
+            timeout.cancel()
             for task, analysis in zip(tasks, analyses, strict=True):
                 task.analysis = analysis
             self._job_counts[index] -= 1
@@ -65,11 +67,16 @@ class AnalysisPool:
             logger.warning("analyzing %d records on the event loop, after an error: %s", len(tasks), error)
             finish_job([None] * len(tasks))
 
+        def handle_timeout() -> None:
+            job.cancel()
+            handle_error(TimeoutError(f"no result within {JOB_TIMEOUT_S} s"))
+
         self._job_counts[index] += 1
         self.sensors.update(task.sensor for task in tasks)
         self.task_counts.update(task.kind for task in tasks)
         arguments = [task.inputs for task in tasks], tasks[0].time_s
-        workers[index].submit_job(analyze_records, arguments, finish_job, handle_error)
+        job = workers[index].submit_job(analyze_records, arguments, finish_job, handle_error)
+        timeout = self._host.clock.call_later(JOB_TIMEOUT_S, handle_timeout)
 
     def take_result(self) -> AnalysisTask:
         task = self._results[0].pop()
