@@ -7,3 +7,5 @@
 **Cause.** The planner allowed 2.2 bits per voted weight for a delta from version 0, or 1,417 bytes. Versions of large fleets reach 1,729.
 
 **Fix.** It allows 2.75 bits, or 1,736 bytes. That makes a period that the duty cycle limits about 18% longer.
+
+**Test.** `test_the_plan_allows_for_the_largest_measured_version`.

@@ -13,7 +13,7 @@ from maskvote.simulation.scenario import draw_district_sizes
 from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT, CohortIndex, advance_cohort
 from maskvote.training.cohort_allocation import count_effective_votes, sum_channel_loads
 from maskvote.training.plan import MAX_DEFAULT_PERIOD_S, PERIOD_STEP_S, USED_VOTE_SHARE, Schedule
-from maskvote.training.plan_radio import VOTE_OCCUPANCY, estimate_downlink_airtimes
+from maskvote.training.plan_radio import VOTE_OCCUPANCY, estimate_downlink_airtimes, estimate_transfer_s
 from maskvote.training.round_counts import choose_round_counts
 from tests.training.test_plan import FULL_SIZE, UNLICENSED, create_planner
 
@@ -140,3 +140,10 @@ def test_the_default_period_gives_attackers_no_more_weight_than_a_long_one(order
         for schedule in (default, replace(default, round_period_s=1e9))
     )
     assert shares.mean() < unlimited_shares.mean() + 0.005 and shares.max() < 0.25
+
+
+def test_the_plan_allows_for_the_largest_measured_version():
+    """scenarios/metro.toml sent a version of 1,729 bytes."""
+    planner = create_planner([10], max_datagram_bytes=255)
+    version_s = estimate_transfer_s(planner.radio.bits_per_second, 255, 1729)
+    assert estimate_downlink_airtimes(planner.radio, planner.airtimes).vote_s > version_s
