@@ -26,6 +26,30 @@ The candidates are a sample by a secret key, like any cohort, so an attacker gai
 cluster's time, which no single clock can shift. Nothing is stored per sensor, so a restart or a failover of a gateway changes nothing. My first version derived the gateway's time from the version's deadline. A restart of
 all nodes resets that countdown, and would have left the gateways on a past day for good.
 
+## Measurements
+
+`python -m benchmarks.second_schedule` on 60,000 sensors with the radio and labels of `scenarios/metro.toml`, in districts of up to 25,000, with 45 rounds of 250 s. Seed 4001, one run each, counted from `retrain`:
+
+| | Hours to the release | To 50% | To 99% | Radio seconds | Attackers' votes | Accuracy | Recall at 1% |
+|---|---|---|---|---|---|---|---|
+| Waiting for all sensors | 15.14 | 15.19 | 15.50 | 1.28 | 16.7% | 94.55 | 75.2 |
+| **Early start** | 6.19 | 6.35 | 10.97 | 1.19 | 15.5% | 94.42 | 75.7 |
+
+The simulator's attackers follow their wakes, so they cannot profit from an early start. I therefore made them poll in every period of the second schedule, and also let the leader take the wrong day.
+That was a load test of 30,000 sensors with a poll interval of 6 h, 12 rounds that invite 120, and seed 4004. The first row has seed 4003 and sleeping attackers, who miss no invitation after a full wait.
+
+| | Hours to the release | Attackers' votes, mean | Worst round |
+|---|---|---|---|
+| Waiting for all sensors | 7.39 | 12.0% | 20.6% |
+| **Early start** | 2.48 | 12.5% | 17.3% |
+| The wrong day | 4.78 | 15.4% | 20.1% |
+| The wrong day, and a third of the sensors suffice | 3.60 | 20.2% | 25.5% |
+
+The default plan for 1,000,000 sensors has 2.3% candidates, which poll four times as often: 7% more idle polls. For 200,000 sensors it has 9 to 12%, which poll twice as often (all calculated). Most sensors with a leak are candidates on every day, so they bear that cost all the time.
+
+**The poll interval stands in the way of more.** The release exists after about 5 h, and the rest of the 11 h is the sleep of the sensors that have not polled. An interval of 7 h, about the least that a rollout after a failover allows, would end after 7 h, for 57% more idle polls (calculated).
+`configure --poll-interval-s` makes that trade. A total of 4 h needs a wake-up beacon.
+
 ## When the prediction fails
 
 A step of two cloud clocks into another day selects sensors that were no candidates. [Time slots](cohorts.md#rounds-or-time) had the same weakness. The leader cannot always know of a step, so
