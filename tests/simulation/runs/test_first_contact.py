@@ -10,3 +10,4 @@ def test_sensors_that_abstain_at_first_contact_vote_in_round_1(tmp_path, monkeyp
     summary = run_scenario_keys(tmp_path, is_load_test=False, rounds=2, round_period_s=100, **keys)
     assert summary["schedules"][0]["start_s"] == 0
     assert [row["votes_counted"] for row in summary["rounds"]] == [30, 30]
+    assert summary["delayed_rounds"] == 0
