@@ -3,6 +3,18 @@
 **Problem.** A release is two thirds of a sensor's radio time in a schedule, and listening costs 0.61 ms per byte of it ([where that goes](broadcast-timing.md)).
 A broadcast coded each release against version 0. A download used the sensor's held version if the gateway had it, even if that was longer. Neither used the release that the sensor holds.
 
+## Measured
+
+`python -m benchmarks.second_schedule` with seed 4001: districts of 2,500, 1,000, 400 and 100 sensors, `field` signals, labels at 20%, 255-byte frames and 10% loss.
+
+| The second release | Mask against version 0 | Against the first release | Listening per sensor: first release | Second |
+|---|---|---|---|---|
+| Distilled on its own, before releases were halved | 921 bytes | 986 | 0.67 s | 0.68 |
+| Distilled toward the deployed release | 710 | 364 | 0.54 | 0.40 |
+
+The coding alone therefore gains nothing for a new schedule: two distillations differ in 1,903 weights. It pays only together with the distillation's bias toward the deployed mask, which leaves 445,
+and for a mask that is only renumbered, as after a stopped stage. The other 189 bytes of the object are now a third of it.
+
 ## The base
 
 | Option | Result |
