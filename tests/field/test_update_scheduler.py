@@ -1,5 +1,7 @@
 """Workers analyze backlogs and large records, with the results of the event loop and in a fair order."""
 
+from functools import partial
+
 import pytest
 
 from maskvote.cloud.field import analysis_pool, update_scheduler
@@ -99,6 +101,22 @@ def test_a_hanging_worker_withholds_an_alarm_only_until_the_timeout(large_record
     assert cluster.list_history() == ["1 leak"]
     cluster.scheduler.run_for(30)  # The cancelled job delivers no result.
     assert cluster.leader.field.monitor.is_idle
+
+
+def test_deferred_reports_of_small_records_starve_no_backlog(monkeypatch):
+    """Sensor 0 has more deferred reports after each of its turns."""
+    cluster = create_cluster(0.1)
+    monkeypatch.setattr(update_scheduler, "MAX_INLINE_SENSOR_COUNT", 0)
+    monkeypatch.setattr(update_scheduler, "STEP_DELAY_S", 0.05)
+    node, previous_nights = cluster.leader, cluster.take_snapshot().summaries["night"].copy()
+    queue_sensor = partial(node.field.monitor._queue_large_record, 0, False)
+    monkeypatch.setattr(
+        node.reports.records, "merge_due_backlog", lambda _: node.host.clock.call_later(0, queue_sensor)
+    )
+    queue_sensor()
+    report_at_once(cluster, dict.fromkeys(range(1, SENSOR_COUNT), "Q"))
+    cluster.scheduler.run_for(3)
+    assert count_derived_sensors(cluster, previous_nights) == SENSOR_COUNT - 1
 
 
 @pytest.mark.parametrize("has_queued_uploads", [False, True])

@@ -113,7 +113,7 @@ class UpdateScheduler:
         sensors = self._update_sensors()
         if self._pool.has_capacity and self._is_large_turn():
             self._submit_large_record()
-        elif self._pool.has_capacity and self._is_pooling():
+        if self._pool.has_capacity and self._is_pooling():  # The turn above may have submitted no job.
             self._submit_small_records()
         self._is_scheduled, self._step_duration_s = False, self._host.clock.get_time_s() - start_s
         self._on_step(np.array(sensors, np.intp))
