@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from maskvote.cloud.field import analysis_pool, update_scheduler
+from maskvote.cloud.field.update_priorities import QueueKind
 from maskvote.cloud.reports import record_store
 from maskvote.runtime.host import InlineWorker
 from tests.field.alarm_harness import AlarmCluster
@@ -117,6 +118,16 @@ def test_deferred_reports_of_small_records_starve_no_backlog(monkeypatch):
     report_at_once(cluster, dict.fromkeys(range(1, SENSOR_COUNT), "Q"))
     cluster.scheduler.run_for(3)
     assert count_derived_sensors(cluster, previous_nights) == SENSOR_COUNT - 1
+
+
+def test_a_large_records_result_overtakes_those_of_a_backlog():
+    cluster = create_cluster(0.1)
+    node = cluster.leader
+    pool = analysis_pool.AnalysisPool(node.host, lambda: None)
+    for sensor, kind in enumerate([QueueKind.URGENT, QueueKind.ROUTINE, QueueKind.LARGE_SUSPECT]):
+        pool.submit_tasks([node.field.deriver.create_task(sensor, kind, node.reports.clock.get_time_s())])
+        cluster.scheduler.run_for(0.2)
+    assert [pool.take_result().sensor for _ in range(3)] == [2, 0, 1]
 
 
 @pytest.mark.parametrize("has_queued_uploads", [False, True])

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from maskvote.cloud.field.record_analysis import Analysis, AnalysisInputs, analyze_records
-from maskvote.cloud.field.update_priorities import QueueKind
+from maskvote.cloud.field.update_priorities import LARGE_KINDS, QueueKind
 from maskvote.runtime.host import Callback, Host, Timer
 
 JOBS_PER_WORKER = 2  # The second one starts without waiting for the event loop.
@@ -59,7 +59,9 @@ class AnalysisPool:
             for task, analysis in zip(tasks, analyses, strict=True):
                 task.analysis = analysis
             self._job_counts[index] -= 1
-            self._results.append(list(reversed(tasks)))
+            # The next large record may await this one, so it overtakes a backlog's results.
+            position = 0 if tasks[0].kind in LARGE_KINDS else len(self._results)
+            self._results.insert(position, list(reversed(tasks)))
             self._restart_idle_timer()
             self._on_results()
 
