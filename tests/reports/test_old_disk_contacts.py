@@ -48,7 +48,7 @@ def test_an_early_fetch_counts_only_as_a_sensors_first_contact():
     assert all(cloud.node.reports.contacts.get_rows()[0].tolist() == expected for cloud in cluster.clouds)
     contacts, now_s = cluster.leader.reports.contacts, int(cluster.now_s)
     contacts.add_contacts(np.array([(5, now_s, 0, EARLY_FETCH_CURSOR)], CONTACT_ROW))
-    assert contacts.take_rows(np.array([5])).tolist() == [(5, now_s, 0, 0)]
+    assert contacts.take_rows(np.array([5])).tolist() == [(5, now_s, 0, EARLY_FETCH_CURSOR)]
 
 
 def test_an_early_fetch_replaces_a_contact_in_the_future():
@@ -59,4 +59,4 @@ def test_an_early_fetch_replaces_a_contact_in_the_future():
     contacts.table.merge_row(0, rows.tobytes())
     assert contacts.take_rows(np.array([5]))["contact_s"] == now_s + 86400
     contacts.add_contacts(np.array([(5, now_s, 0, EARLY_FETCH_CURSOR)], CONTACT_ROW))
-    assert contacts.take_rows(np.array([5])).tolist() == [(5, now_s, 0, 0)]
+    assert contacts.take_rows(np.array([5])).tolist() == [(5, now_s, 0, EARLY_FETCH_CURSOR)]

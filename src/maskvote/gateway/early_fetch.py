@@ -2,10 +2,11 @@
 
 Nothing shows that such an *early fetch* is fresh. A gateway therefore serves one only if it has no contact
 with that sensor, and records the contact, so that every replay gets a challenge. A gateway with a lost or old
-disk would serve one replay per sensor, so the fetch must also have no effect that outlasts it:
+disk, or one that was killed before it stored the contact, would serve one replay per sensor, so the fetch
+must also have no effect that outlasts it:
 
 - It has no report, declared vote, device status or unanswered airtime, and abstains from no round.
-- Its contact counts only if the cloud has none.
+- Its contact loses the cloud's merge against any other, except a later early fetch.
 - It starts a download or a broadcast window only within a release's deadline, which plans them anyway.
 """
 

@@ -22,6 +22,7 @@ MAX_CLOCK_DIFFERENCE_S = 60  # of two clocks that agree
 # A sensor's last fetch. `contact_s` is 0 if it has made none.
 CONTACT_ROW = np.dtype([("sensor", "<u4"), ("contact_s", "<u4"), ("release", "<u4"), ("label_cursor", "<u4")])
 # The `label_cursor` of an early fetch's contact. It may be a replay, so it counts only as a first one.
+# The cloud stores it too; read its cursors with `get_label_cursors`.
 EARLY_FETCH_CURSOR = 2**32 - 2
 
 _Uint8 = Annotated[int, msgspec.Meta(ge=0, lt=2**8)]

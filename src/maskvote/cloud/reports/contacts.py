@@ -30,6 +30,12 @@ def get_genesis_time_s(state: ClusterState) -> int:
     return state.compute_cached("genesis_time", [], read_time_s)
 
 
+def get_label_cursors(contacts: Contacts | np.void) -> NDArray[np.uint32]:
+    """Return the cursors that the sensors hold. A sensor holds no labels at an early fetch."""
+    cursors = contacts["label_cursor"]
+    return np.where(cursors == EARLY_FETCH_CURSOR, np.uint32(0), cursors)
+
+
 class ContactTable:
     """`row_type` starts with the fields `sensor` and `contact_s`."""
 
@@ -67,8 +73,6 @@ class ContactTable:
         return self._rows.take(sensors)
 
     def add_contacts(self, contacts: Contacts) -> None:
-        if self.row_type == CONTACT_ROW:
-            contacts = self._resolve_early_fetches(contacts)
         keys, offsets = np.divmod(contacts["sensor"], SENSORS_PER_KEY)
         now_s = self._clock.get_time_s()
         for key in np.unique(keys).tolist():
@@ -76,20 +80,6 @@ class ContactTable:
             chunk[offsets[keys == key]] = contacts[keys == key]
             chunk["contact_s"][chunk["contact_s"] > now_s + MAX_CLOCK_DIFFERENCE_S] = now_s
             self.table.merge_row(key, chunk.tobytes())
-
-    def _resolve_early_fetches(self, contacts: Contacts) -> Contacts:
-        """An early fetch may be a replay, so it must not replace a contact. Its sensor holds no labels."""
-        is_early = contacts["label_cursor"] == EARLY_FETCH_CURSOR
-        if not is_early.any():
-            return contacts
-        kept: Contacts = contacts[~is_early | ~self._mark_past(self.take_rows(contacts["sensor"]))]
-        kept["label_cursor"][kept["label_cursor"] == EARLY_FETCH_CURSOR] = 0
-        return kept
-
-    def _mark_past(self, rows: Contacts) -> NDArray[np.bool_]:
-        """Return whether each row has a contact that is not in the future."""
-        times_s: NDArray[np.uint32] = rows["contact_s"]
-        return (times_s > 0) & (times_s <= self._clock.get_time_s() + MAX_CLOCK_DIFFERENCE_S)
 
     def _get_chunk(self, key: int) -> Contacts:
         if (missing_count := (key + 1) * SENSORS_PER_KEY - len(self._rows)) > 0:
@@ -117,8 +107,16 @@ class ContactTable:
         return bool((times_s < self._clock.get_time_s() - MAX_REPLACED_AGE_S).any())
 
     def _merge_chunks(self, held: bytes, other: bytes) -> bytes:
-        """The later contact wins, unless it is in the future: wrong clocks have then dated it."""
+        """The later contact wins, unless it is in the future: wrong clocks have then dated it.
+
+        An early fetch may be a replay, so it loses against an ordinary contact and an earlier early fetch.
+        Invariant: the winner is the maximum of a total order, so the order of the merges does not matter.
+        """
         pairs = np.frombuffer(held + other, self.row_type).reshape(2, SENSORS_PER_KEY)
-        is_past = self._mark_past(pairs)
-        order = np.lexsort((*(pairs[name] for name in (self.row_type.names or ())[:0:-1]), is_past), axis=0)
+        ranks, has_contact = pairs["contact_s"].astype(np.int64), pairs["contact_s"] > 0
+        is_past = has_contact & (ranks <= self._clock.get_time_s() + MAX_CLOCK_DIFFERENCE_S)
+        if self.row_type == CONTACT_ROW:
+            ranks[pairs["label_cursor"] == EARLY_FETCH_CURSOR] *= -1
+        other_fields = (pairs[name] for name in (self.row_type.names or ())[:1:-1])
+        order = np.lexsort((*other_fields, ranks, has_contact, is_past), axis=0)
         return np.take_along_axis(pairs, order[1:], axis=0).tobytes()
