@@ -2,7 +2,7 @@
 
 ## Problem
 
-Round 1 lasts while the sensors are switched on: 3.4 h for 1,000,000 sensors, and 1.5 h for 200,000 labelled ones. Two further waits came on top of it.
+Round 1 lasts while the sensors are switched on: 5.4 h for 1,000,000 sensors ([3.4 h](early-fetch.md#the-shorter-time-for-first-contacts-was-withdrawn) when the figures below were calculated), and 1.5 h for 200,000 labelled ones. Two further waits came on top of it.
 
 - A sensor gets its labels only after its first report. One that round 1 invited therefore abstained at its first contact, and was not asked again in that round, which left it to the attackers. The simulator avoided that with a pass of reports before time 0, which took another 1.7 h.
 - `init` knows no labels, but the simulator's first entry has the strata. A real `labels import` changes the invitations, so the rounds then waited for the longest sleep, up to 12 h, even if no sensor had been switched on. No simulated run showed this.

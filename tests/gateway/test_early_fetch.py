@@ -13,8 +13,10 @@ from maskvote.protocol.report_backhaul import EARLY_FETCH_CURSOR
 from maskvote.protocol.sensor_messages import FetchRequest, RequestSection
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.client import GatewayClient
-from maskvote.training.plan_radio import EARLY_FETCH_BYTES, EARLY_REPLY_BYTES
 from tests.sensor.radio_harness import LATENCY_S, MemoryStore, RadioNetwork, get_secret
+
+# With all headers: both directions, and the gateway's part.
+EARLY_FETCH_BYTES, EARLY_REPLY_BYTES = 180, 89
 
 
 def create_network(**options):

@@ -4,8 +4,6 @@ import math
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 # Bytes with all headers, in both directions (docs/reference/protocol.md).
 SESSION_BYTES, POLL_BYTES, VOTE_OVERHEAD_BYTES, CERTIFICATE_BYTES, BLOCK_OVERHEAD_BYTES = (
@@ -19,8 +17,6 @@ SESSION_BYTES, POLL_BYTES, VOTE_OVERHEAD_BYTES, CERTIFICATE_BYTES, BLOCK_OVERHEA
 # before the checks of its fragments.
 CHALLENGE_BYTES, POLL_REPLY_BYTES, VOTE_REPLY_BYTES, ANNOUNCEMENT_BYTES = 64, 72, 65, 17
 FRAGMENT_CHECK_BYTES = 2
-# An early fetch, which needs no session before it, and the gateway's part. Both include an announcement.
-EARLY_FETCH_BYTES, EARLY_REPLY_BYTES = 180, 89
 # Generous sizes of the deltas from version 0, per voted weight and per mask bit (journal/radio-plan.md).
 VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.75, 0.8
 # The mean size of a binary release. The channels are still planned for the generous size, which a rollback to
@@ -110,14 +106,6 @@ class Spacings(NamedTuple):
     broadcast_s: float
 
 
-class FirstContacts(NamedTuple):
-    """Means per sensor, as float[D]: its airtime, the gateway's part, and the time to the next sensor's."""
-
-    airtimes_s: NDArray[np.float64]
-    downlinks_s: NDArray[np.float64]
-    spacings_s: NDArray[np.float64]
-
-
 def estimate_transfer_s(bits_per_second: float, max_datagram_bytes: int, size_bytes: float) -> float:
     """Return the airtime that a body of `size_bytes` adds to an exchange."""
     extra_block_count = math.floor(size_bytes / (max_datagram_bytes + 48 - BLOCK_OVERHEAD_BYTES))
@@ -136,18 +124,6 @@ def estimate_downlink_airtimes(radio: RadioSettings, airtimes: Airtimes) -> Airt
         vote_s=poll_s + airtimes.teacher_s + receipt_s,  # A version has a teacher's size.
         release_s=poll_s + airtimes.release_s - airtimes.poll_s,
     )
-
-
-def estimate_first_contacts(
-    radio: RadioSettings, airtimes: Airtimes, early_shares: NDArray[np.float64]
-) -> FirstContacts:
-    """`early_shares` [D] of the sensors need no challenge. Its cost is also about that of a label page."""
-    byte_s, downlink = 8 / radio.bits_per_second, estimate_downlink_airtimes(radio, airtimes)
-    airtimes_s = early_shares * EARLY_FETCH_BYTES * byte_s + (1 - early_shares) * airtimes.first_contact_s
-    downlinks_s = early_shares * EARLY_REPLY_BYTES * byte_s + (1 - early_shares) * downlink.first_contact_s
-    pairs_s = zip(airtimes_s.tolist(), downlinks_s.tolist(), strict=True)
-    spacings_s = [radio.compute_spacing_s(*pair_s, FIRST_CONTACT_OCCUPANCY) for pair_s in pairs_s]
-    return FirstContacts(airtimes_s, downlinks_s, np.array(spacings_s))
 
 
 def compute_spacings(radio: RadioSettings, airtimes: Airtimes) -> Spacings:
