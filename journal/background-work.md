@@ -33,6 +33,19 @@ Each is one run, and the hosts' load differed, so a gain is that of the change's
 | The last round plans the next cohort before its deadline | It took 22 ms of that commit |
 | Gateways and the leader checkpoint while the round is open | 200 simultaneous syncs take 22 ms if they extend their files, and 17 if they overwrite them. In the trace it was not separable |
 
+## Results
+
+The same command with 10 rounds and `cohort_size = 800`, alternately with 0.3.0 on one VM. Other tenants used its host, so the table has the time for which the VM's CPUs waited.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| p99, s | 0.73 / 0.46 / 0.22 | 0.33 / 0.20 / 0.55 |
+| Median, s | 0.52 / 0.19 / 0.19 | 0.17 / 0.16 / 0.32 |
+| Waiting for the host, CPU s | 1,055 / 21 / 368 | 53 / 1 / 911 |
+| `build_change`, CPU ms | 138 / 90 / 87 | 47 / 48 / 71 |
+
+An earlier pair of 12 rounds gave 0.66 and 0.27 s, both on a busy host. The host's load moves p99 by more than the two releases differ, so only the aggregation's gain is beyond doubt.
+
 ## The second fit
 
 A late vote makes the leader fit the probes again, on a matrix of 14 MB. The rule is the same as before: on equal inputs, its outputs differ by at most 2e-5 of their norm.

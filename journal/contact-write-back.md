@@ -19,7 +19,7 @@ A deployed fleet is worse off than a simulated one, whose uploads are fuller.
 
 A batch is written after 0.6 ms per sensor of the fleet, so the writes per second have the same limit in any fleet. Rows from a backup, or on a node that is catching up, are written at once.
 
-The same run then wrote **229 MB** in 672 syncs, of which contacts were 7 MB. The rest is mostly the sensors' summaries, whose rows are small too.
+The same scenario then wrote **260 MB** in 801 syncs, of which 13 MB had only contacts. Other changes to the reports and the schedule came in between. The rest is mostly the sensors' summaries, whose rows are small too.
 
 ## What it costs
 

@@ -38,6 +38,7 @@ In the slow rounds, the witnesses' requests leave 100 to 190 ms after the aggreg
 | `scipy.spatial`, which loads `linalg` and `sparse`, and maskvote itself | 20 | Likewise in `model/clip_copies.py` |
 
 A gateway calls neither SciPy module. Together that is about 50 MiB, which would just reach the limit. The goal of 50 MB is below the remaining imports.
+With those changes the benchmark gives 90 MB, of which the imports take 68, so the limit is still missed.
 
 ## A gateway's idle backhaul
 

@@ -135,6 +135,9 @@ class MemoryStore:
     def sync(self):
         self._undo = {}
 
+    def prepare_syncs(self):
+        pass
+
     def verify_rows(self, start, max_size_bytes):
         return [], None
 
