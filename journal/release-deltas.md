@@ -5,14 +5,14 @@ A broadcast coded each release against version 0. A download used the sensor's h
 
 ## Measured
 
-`python -m benchmarks.second_schedule` with seed 4001: districts of 2,500, 1,000, 400 and 100 sensors, `field` signals, labels at 20%, 255-byte frames and 10% loss.
+`python -m benchmarks.second_schedule`: districts of 2,500, 1,000, 400 and 100 sensors, `field` signals, labels at 20%, 255-byte frames and 10% loss.
 
 | The second release | Mask against version 0 | Against the first release | Listening per sensor: first release | Second |
 |---|---|---|---|---|
-| Distilled on its own, before releases were halved | 921 bytes | 986 | 0.67 s | 0.68 |
-| Distilled toward the deployed release | 710 | 364 | 0.54 | 0.40 |
+| Distilled on its own, before releases were halved (seed 4001) | 921 bytes | 986 | 0.67 s | 0.68 |
+| Distilled toward the deployed release (4001; 4002; 4003) | 710; 686; 704 | 364; 377; 419 | 0.54; 0.53; 0.52 | 0.40; 0.40; 0.43 |
 
-The coding alone therefore gains nothing for a new schedule: two distillations differ in 1,903 weights. It pays only together with the distillation's bias toward the deployed mask, which leaves 445,
+The coding alone therefore gains nothing for a new schedule: two distillations differ in 1,903 weights. It pays only together with the distillation's bias toward the deployed mask, which leaves about 500,
 and for a mask that is only renumbered, as after a stopped stage. The other 189 bytes of the object are now a third of it.
 
 ## The base
