@@ -110,12 +110,12 @@ class SimulatedSensor:
         self.clock.call_at(time_s + self._lane.medium.rng.uniform(0, MAX_BOOT_DURATION_S), self._reboot_agent)
 
     def start_fetch(self, on_done: DoneCallback) -> None:
-        """A missed wake sends nothing, and is repeated one period later. No first report is missed."""
+        """A missed wake sends nothing, and is repeated one period later."""
         self.agent.is_abstaining, self.agent.review.has_clips = (
             self._is_abstaining(False),
             not self._is_abstaining(True),
         )
-        if self.unreported_counts is None and not self.has_flag(messages.CAN_WAKE):
+        if not self.has_flag(messages.CAN_WAKE):
             self._context.on_wake_end(self, False)
             self._call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:
