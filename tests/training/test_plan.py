@@ -144,7 +144,7 @@ def test_the_longest_sleep_has_room_for_a_rollout_after_a_failover():
 
 def test_settings_from_an_earlier_log_keep_their_schedule_and_get_time_for_a_failover():
     planner = create_planner(FULL_SIZE)
-    assert planner.choose_valid_schedule(None, None, None) == Schedule(60, 90, 560)
+    assert planner.choose_valid_schedule(None, None, None) == Schedule(70, 90, 560)
     planner.validate_schedule(Schedule(70, 150, 800))
     failover_count = int((FULL_SIZE + np.roll(FULL_SIZE, 1)).max())
     assert planner.rollout.compute_poll_interval_s(150) > failover_count * planner.airtimes.release_s / 0.36

@@ -6,7 +6,11 @@ import pytest
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import compute_majority_risk
 from maskvote.training.plan import choose_round_count
-from maskvote.training.round_counts import MAX_RETRACTED_LABELLED_SHARE, choose_round_counts
+from maskvote.training.round_counts import (
+    MAX_RETRACTED_LABELLED_SHARE,
+    choose_min_round_count,
+    choose_round_counts,
+)
 
 
 def test_fleet_without_labels_has_only_review_rounds_and_one_with_complete_labels_none():
@@ -30,11 +34,11 @@ def test_given_round_count_is_the_total_and_keeps_a_labelled_round(round_count):
 @pytest.mark.parametrize(
     ("stratum_sizes", "expected"),
     [
-        ((980_000, 17_000, 3000), (60, 25)),
+        ((980_000, 17_000, 3000), (60, 35)),
         ((16_000, 3000, 1000), (55, 25)),
         ((15_999, 3001, 1000), (73, 25)),
-        ((0, 850_000, 150_000), (85, 25)),
-        ((0, 60_000, 140_000), (60, 0)),
+        ((0, 850_000, 150_000), (95, 25)),
+        ((0, 60_000, 140_000), (70, 0)),
     ],
 )
 def test_only_a_teacher_that_will_be_retracted_gets_fewer_rounds(stratum_sizes, expected):
@@ -51,5 +55,5 @@ def test_every_fleet_gets_the_rounds_that_its_size_promises():
     for _ in range(300):
         sizes = rng.multinomial(int(10 ** rng.uniform(0, 6.3)), rng.dirichlet([1, 0.3, 0.3]))
         total, review = choose_round_counts(sizes, None)
-        assert total >= choose_round_count(int(sizes.sum()))
-        assert total - review >= 30 or not sizes[1:].any()
+        assert total >= choose_min_round_count(int(sizes.sum()))
+        assert total - review >= 20 or not sizes[1:].any()

@@ -10,8 +10,8 @@ import numpy as np
 from msgspec import Meta
 
 from maskvote.model.settings import MAX_WIDTH
-from maskvote.training.plan import choose_round_count
 from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, MIN_DUTY_CYCLE
+from maskvote.training.round_counts import choose_min_round_count
 
 MAX_SENSOR_COUNT = 2_000_000
 MAX_DISTRICT_COUNT = 4_000
@@ -211,7 +211,7 @@ class Scenario(Table, frozen=True, kw_only=True):
         )
 
     def get_round_count(self) -> int:
-        return self.rounds or choose_round_count(sum(self.get_district_sizes()))
+        return self.rounds or choose_min_round_count(sum(self.get_district_sizes()))
 
     def get_miss_rates(self) -> tuple[float, ...]:
         """Return the miss rate of each district."""
