@@ -35,7 +35,7 @@ We expected the waveform bank to win by its realism. Unlimited variety mattered 
 sharply around the threshold gained 0.2; 4,000 steps in place of 1,500 gained 0.04.
 
 A release is sent as its difference from version 0. A bias of 0, 0.1 and 0.25 toward those bits gave 1,461, 1,072 and 795 bytes, at 92.88,
-92.83 and 92.77%. The defense needs the accuracy, so it is 0.1.
+92.83 and 92.77%. The defense needs the accuracy, so it was 0.1 until [0.5.0](release-size.md).
 
 ## The trigger search
 

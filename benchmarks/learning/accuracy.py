@@ -1,4 +1,4 @@
-"""Test accuracy of the default schedule and its release, trained in one process. Values are in percent.
+"""Test accuracy of the default schedule and its release, trained in one process. Rates are in percent.
 
     python -m benchmarks.learning.accuracy --cases none none+leak_free90 --defense-cost
 
@@ -16,6 +16,7 @@ from benchmarks.learning import common
 from maskvote.model.evaluation import compute_balanced_accuracy, compute_recall_at_false_positive_rate
 from maskvote.model.mask import round_to_release
 from maskvote.model.model_file import Model, predict_clips
+from maskvote.protocol.model_codec import encode_release_levels
 from maskvote.simulation import in_process
 from maskvote.simulation.attacks.placement import create_adversary
 from maskvote.simulation.fleet_data import describe_test_clips
@@ -76,6 +77,9 @@ def measure_run(arguments, job):
     scores, is_leak = results["release"]
     figures["recall at 1% false positives"] = compute_recall_at_false_positive_rate(scores, labels)
     figures["passed the gate"] = 100 * has_passed
+    figures["bytes"] = len(
+        encode_release_levels(settings, release.publication.levels, settings.initial_levels)
+    )
     groupings = [np.array(fleet.district_materials)[fleet.test_districts]]
     if contents:
         figures["false alarms on sounds"] = 100 * is_leak[~labels & (contents.sounds != ABSENT)].mean()

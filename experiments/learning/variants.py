@@ -11,10 +11,11 @@ import sys
 
 import numpy as np
 
+from experiments.learning.rate_penalty import distill_with_rate_penalty
 from maskvote.aggregation import robust, tally
 from maskvote.model import network
 from maskvote.model.views import select_views
-from maskvote.release import materials, trigger_search
+from maskvote.release import computation, materials, trigger_search
 from maskvote.simulation import in_process
 from maskvote.training import distillation, local_training, pretraining, vote
 
@@ -89,7 +90,12 @@ def correct_label_noise():
     local_training.compute_cross_entropy_gradient = compute_gradient
 
 
+def penalize_code_length():
+    computation.distill_mask = distill_with_rate_penalty
+
+
 VARIANTS = {
+    "rate_penalty": penalize_code_length,
     "no_materials": omit_materials,
     "label_noise": correct_label_noise,
     "random_view": train_on_random_view,

@@ -17,15 +17,19 @@ INITIAL_BIAS = 0.22  # toward version 0, relative to a step with an RMS of 1
 # The remaining bias toward version 0 keeps the second size from growing with each release.
 LATER_INITIAL_BIAS, PREDECESSOR_BIAS = 0.15, 0.2
 PREDECESSOR_START_SHARE = 0.3  # The layers that are rounded first have too few steps for the bias to act.
+# The biases' factor is interpolated between these step counts. The second is that of a large fleet, which has
+# less margin to its target accuracy.
+STEP_COUNTS, BIAS_FACTORS = (2000, 3000), (1.0, 0.86)
 # The learning rate times the step count. At a higher rate, the gradients' noise flips bits that cost bytes
-# and gain nothing.
-LEARNING_RATE_SUM = 9.0
+# and gain nothing. Below MIN_LEARNING_RATE, the student removes less of a backdoor.
+LEARNING_RATE_SUM, MIN_LEARNING_RATE = 9.0, 0.0045
 
 
 def get_learning_rate(settings: TrainingSettings) -> float:
     if settings.mask_bits_per_weight != 1:
         return LEARNING_RATE
-    return min(LEARNING_RATE, LEARNING_RATE_SUM / max(1, settings.distillation_step_count))
+    rate = LEARNING_RATE_SUM / max(1, settings.distillation_step_count)
+    return min(LEARNING_RATE, max(MIN_LEARNING_RATE, rate))
 
 
 def compute_start_and_bias(
@@ -37,12 +41,13 @@ def compute_start_and_bias(
     """
     if not settings.initial_levels or settings.mask_bits_per_weight != 1:
         return shares, np.zeros_like(shares)
+    factor = np.float32(np.interp(settings.distillation_step_count, STEP_COUNTS, BIAS_FACTORS))
     # A level near one half predicts its bit poorly, so either value costs about the same.
     initial_directions = 2 * get_kept_shares(settings, settings.initial_levels) - 1
     if not predecessor_levels:
-        return shares, INITIAL_BIAS * initial_directions
+        return shares, factor * INITIAL_BIAS * initial_directions
     predecessor = get_kept_shares(settings, predecessor_levels)
     return (
         shares + PREDECESSOR_START_SHARE * (predecessor - shares),
-        LATER_INITIAL_BIAS * initial_directions + PREDECESSOR_BIAS * (2 * predecessor - 1),
+        factor * (LATER_INITIAL_BIAS * initial_directions + PREDECESSOR_BIAS * (2 * predecessor - 1)),
     )
