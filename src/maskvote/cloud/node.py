@@ -347,6 +347,9 @@ class CloudNode:
         """Prepare the open round now, for a simulator whose clock reaches the deadline before the timer."""
         self._publisher.prepare_round()
 
+    def has_pending_updates(self) -> bool:
+        return self._publisher.has_pending_updates()
+
     def is_delayed_without_votes(self) -> bool:
         return self._coordinator.is_delayed_without_votes()
 

@@ -73,6 +73,7 @@ class RoundDriver:
             return
         plan, cluster, held_indexes = self._plan, self._cluster, self._observed.label_indexes
         client = ApiClient(cluster.provisioned.operator_config_file, cluster.timeouts.stall_timeout_s)
+        await self._wait_for_round_updates()
         districts, report_count = cluster.provisioned.topology.districts, await self._sensors.send_reports()
         await self._wait_for_reports(report_count)
 
@@ -243,6 +244,8 @@ class RoundDriver:
             leader.send(PrepareRound())
         if self._faults.has_quorum(includes_healing=False):
             await self._wait_at_most(self._cluster.are_answering_gateways_live, REJOIN_TIMEOUT_S)
+        if deadline_s - self._cluster.time_s >= 2 * self._plan.parameters.round_period_s:
+            await self._wait_for_round_updates()
 
         async def run_early_pass(time_s: float) -> None:
             observed, count = self._observed, self._observed.early_pass_count
@@ -267,6 +270,25 @@ class RoundDriver:
             self._cluster.advance_time(deadline_s)
 
         await self._sensors.run_attempt(round_number, attempt, deadline_s, run_early_pass, pass_deadline)
+
+    async def _wait_for_round_updates(self) -> None:
+        """Call it before the clock jumps through the periods of a long round.
+
+        A round's preparation repeats its update, which has the deadline as a duration. If that is in transit
+        during a jump, the gateway's deadline is late by the jump. A gateway with a fault may never confirm.
+        """
+        cluster = self._cluster
+        has_fault = self._faults.count_available_nodes("gateway", False) < len(cluster.gateways)
+        limit_s = time.monotonic() + (REJOIN_TIMEOUT_S if has_fault else CATCH_UP_TIMEOUT_S)
+        leaders = [node for node in [cluster.clouds[self._observed.leader_index]] if node.is_reachable]
+        for leader in leaders:
+            leader.send(PrepareRound())
+        while time.monotonic() < limit_s:
+            if not any(
+                status.has_pending_updates for status in (await cluster.fetch_statuses(leaders)).values()
+            ):
+                return
+            await self._clock.sleep(POLL_INTERVAL_S)
 
     async def _wait_for_gateway_quorum(self, round_number: int) -> None:
         """Sensors do not spend their budget on attempts that cannot commit while a fault lasts."""

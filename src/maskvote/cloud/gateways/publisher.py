@@ -166,6 +166,7 @@ class Publisher:
         self.commit_window = CommitWindow(host)
         self._published: tuple[bytes, ...] | None = None
         self._measured_version: int | None = None
+        self._has_measurement_batch = False
         self._published_release: ReleaseView | None = None
         self._preparation_timer: Timer | None = None
         self._encoding_timer: Timer | None = None
@@ -174,6 +175,12 @@ class Publisher:
 
     def is_published(self) -> bool:
         return self._published is not None
+
+    def has_pending_updates(self) -> bool:
+        """Whether an update is unconfirmed, or another batch of line measurements is scheduled."""
+        return self._has_measurement_batch or any(
+            session.update_sent_s is not None for session in self.sessions.values()
+        )
 
     def is_release_pending(self) -> bool:
         is_unsigned = self._state.release is not None and self._certifier.certified_release is None
@@ -339,7 +346,7 @@ class Publisher:
 
         The batches are small, so that the times do not include a wait for this node's CPU.
         """
-        state, sessions = self._state, self.sessions
+        state, sessions, self._has_measurement_batch = self._state, self.sessions, False
         is_current = self._published is not None and self._measured_version == state.version.number
         if not is_current or self._get_schedule().remaining_s < state.parameters.round_period_s / 2:
             return
@@ -351,6 +358,7 @@ class Publisher:
             [gateway for gateway in batch if sessions[gateway].update_sent_s is None], is_measurement=True
         )
         if len(batch) == MEASUREMENT_BATCH_SIZE:
+            self._has_measurement_batch = True
             self._host.clock.call_later(MEASUREMENT_INTERVAL_S, partial(self._measure_lines, gateways))
 
     def _forget_sent_state(self) -> None:

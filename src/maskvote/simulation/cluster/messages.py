@@ -79,3 +79,4 @@ class NodeStatus:
     cpu_s: float
     learning: LearningState | None = None
     is_release_pending: bool = False  # as a gateway tells its sensors
+    has_pending_updates: bool = False  # of a leader, to its gateways

@@ -205,5 +205,10 @@ class NodeAgent:
         status = self._node.get_status()
         learning = self._node.state.learning if request.includes_learning else None
         return messages.NodeStatus(
-            status.attempt, status.wait_reason, counters, time.process_time(), learning
+            status.attempt,
+            status.wait_reason,
+            counters,
+            time.process_time(),
+            learning,
+            has_pending_updates=self._node.has_pending_updates(),
         )
