@@ -95,5 +95,13 @@ About half of the sensors that were switched on then had no contact. Attackers c
 | About 4.8 h, the duty cycle's bound | Collisions are the limit, and 5.4 h is already marginal |
 | **5.4 h, as in 0.4.0** | A first schedule takes 2 h longer |
 
-**5.4 h has little margin for that pair.** With hellos from all, its answers fell behind after 4 h: 4,243 and 3,956 per half hour, for 4,700 switched on. The 99th percentile of the delay was 47 minutes, and 99.8% made contact in round 1.
-Early fetches now serve as that margin. A shorter time needs sensors that back off further when many wakes fail, or an early fetch that may precede a report.
+**5.4 h is not enough for that pair either, which remains a known issue.** The plan omits the polls of the sensors that are already on, and those rise to half of the rate of first contacts. Seed 4001, one run each:
+
+| | Answers fall behind after | Sensors without a contact in round 1 | 99th percentile of the delay |
+|---|---|---|---|
+| Hello, 5.4 h | 4 h | 0.2% | 40 minutes |
+| One clip, 5.4 h | 3.5 h | 5.2% | Beyond round 1 |
+| One clip, 6.4 h (`FIRST_CONTACT_OCCUPANCY` 0.125) | Never | None | 46 s |
+
+The sensors with one clip missed no first wake in these runs. The default stays, since 6.4 h would cost every large fleet another hour, for two neighboring districts of that size in which no sensor is served early.
+A shorter time needs sensors that back off further when many wakes fail, or an early fetch that may precede a report.

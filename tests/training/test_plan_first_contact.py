@@ -16,3 +16,13 @@ def test_the_first_contacts_fit_if_every_unlabelled_sensor_needs_a_challenge(dis
     duty_cycle = share_per_byte * (plan_radio.CHALLENGE_BYTES + plan_radio.POLL_REPLY_BYTES)
     assert round(occupancy, 6) <= plan_radio.FIRST_CONTACT_OCCUPANCY
     assert duty_cycle <= planner.radio.sustained_duty_cycle
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_the_first_contacts_leave_room_for_the_earlier_sensors_polls():
+    planner = create_planner([25_000] * 2, **UNLICENSED)
+    estimate, airtimes = planner.estimate_cost(Schedule(30, 150, 10)), planner.airtimes
+    sensor_share = (
+        airtimes.first_contact_s / estimate.first_contact_s + airtimes.poll_s / estimate.poll_interval_s
+    )
+    assert 25_000 * sensor_share <= 0.18  # Unslotted random access collapses above this.
