@@ -6,6 +6,7 @@ Reports need no leader, version or boot check.
 from collections.abc import Callable
 
 from maskvote.gateway.contacts import CONTACT_TABLE, ContactLog
+from maskvote.gateway.label_page_store import LabelPageStore
 from maskvote.gateway.report_queue import HEADER_TABLE, REPORT_TABLE, ReportQueue
 from maskvote.gateway.report_uploader import ReportUploader
 from maskvote.gateway.status_migration import migrate_statuses
@@ -29,7 +30,7 @@ class ReportRelay:
             for cloud in map(get_cloud_name, range(CLOUD_NODE_COUNT))
         }
         self._token = b""
-        self._pages: dict[str, dict[int, messages.SensorPages]] = {}  # by cloud node and sensor
+        self._pages = LabelPageStore()
         self._leader: str | None = None
         self._label_entry_index, self._is_leader_connected = 0, False
         self._proof_requests: dict[int, tuple[bytes, Callable[[bytes], None]]] = {}  # nonces, by sensor
@@ -69,7 +70,7 @@ class ReportRelay:
 
     def find_label_page(self, sensor: int, cursor: int, key_generation: int) -> bytes | None:
         """Return the page after that of `cursor`, or the first one if no page has that cursor."""
-        held = self._pages.get(self._leader or "", {}).get(sensor)
+        held = self._pages.get_pages(sensor)
         if held is None or held.key_generation != key_generation:
             return None
         cursors = [page_cursor for page_cursor, _ in held.pages]
@@ -91,6 +92,8 @@ class ReportRelay:
     def set_leader(self, leader: str | None) -> None:
         """The last leader's pages are served until there is another."""
         self._leader, self._is_leader_connected = leader or self._leader, leader is not None
+        if leader is not None:
+            self._pages.set_leader(leader)
 
     def handle_session_change(self, peer: str) -> None:
         if peer in self._uploaders:
@@ -122,10 +125,7 @@ class ReportRelay:
             self.contacts.write_row(key)
 
     def _store_pages(self, cloud: str, message: messages.LabelPages) -> None:
-        """A former leader's message can follow its successor's, so each sender's pages are kept apart."""
-        if message.is_reset:
-            self._pages[cloud] = {}
-        self._pages[cloud] |= message.sensors
+        self._pages.add_pages(cloud, message)
         self._host.send(cloud, messages.LabelPagesReceipt())
         if message.entry_index is not None and message.entry_index != self._label_entry_index:
             self._label_entry_index = message.entry_index

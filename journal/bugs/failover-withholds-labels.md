@@ -1,0 +1,13 @@
+# A new leader withheld labels, and the attackers' share rose
+
+**Found by** the table of `scenarios/metro_storm.toml` at full size, on seed 302.
+
+**Symptom.** After each change of leader, five to eight labelled rounds had as few as a fifth of their honest votes, and attackers cast up to 62% of a round's votes in place of 20%. No check failed.
+
+**Cause.** A gateway dropped the former leader's label pages at once, and the new leader needs about a minute to sign those of 20,000 sensors. A voter gets its first labels in the wake of its vote, so it abstained meanwhile.
+Attackers need no labels. The simulator runs a round in seconds, which magnified the gap, but 200,000 labelled sensors would lose several real rounds. The gateway's code was as in 0.4.0, whose simulation delivered all labels before round 1.
+
+**Fix.** A gateway serves a former leader's pages for each sensor that the leader has sent none for, until the leader says that its pages are complete. A sensor already refuses pages older than those that it holds.
+A restarted gateway has no former pages, so its sensors still wait for the leader.
+
+**Test.** `tests/field/test_label_failover.py`.
