@@ -72,6 +72,8 @@ Bytes, accuracy and recall are those of 20,000 `builtin` sensors with attackers,
 
 On the 14 smaller fleets, the last row cost 0.19 of accuracy and 0.5 of recall, and had 742 bytes in place of 1,557. One release of the 100,000 `field` sensors had 740 bytes, at its former accuracy. A low rate saves bytes by learning less of the defense.
 
+A larger release wins nothing back: a bias of 0.12 gave 933 bytes and 93.33 there. With 40,000 sensors it gave 909 bytes and 93.00, against 782 and 93.03 with 0.19, and 1,572 and 93.09 before.
+
 Three noises that had hidden 2 to 6 points of a `field` fleet's leaks now hide at most 3, which is within the noise. A comb of three bands hides 10 to 20, before and after, so the test of that known issue now includes it.
 
 ## A later release
