@@ -26,10 +26,13 @@ Schedules are written labelled/review/cohort. Cells are changes against 70/25/80
 | 35/25/400 | 2.5 | | -0.53, -0.27, -0.16 / -3.8, +0.2, +2.6 |
 | 35/25/560 | 3.3 | | -0.42, -0.15, -0.10 / -3.4, -1.5, +2.1 |
 | 30/30/560 | 3.3 | | -0.15, -0.02, -0.04 / -0.5, -0.9, +2.1 |
+| 20/35/400 | 2.3 | | -0.47, +0.21, +0.15 / -1.6, -1.0, +9.4 |
+| 25/35/400 | 2.5 | | -0.59, -0.09, -0.31 / -2.5, -1.0, -2.9 |
 | **25/35/560** | 3.3 | | -0.06, -0.07, +0.09 / -0.2, -1.2, +5.7 |
 
 We first chose 35/25/400 from the tuning seeds, and were wrong: on real processes, seed 4001 lost 0.8 points in its last version.
 We then chose with seeds 4001 to 4003 in view, so the last rows are not independent results.
+A cohort of 400 would save 0.8 h. Its two runs with 35 review rounds lost 0.18 points on average, so we kept 560.
 
 We expected the teacher's rounds to be the loss. They matter least. Version accuracy on seeds 2 and 3 when every labelled sensor sends `informed_noise`:
 
@@ -49,7 +52,7 @@ With 15% labelled and no attackers, 30/25/400 changed the version by -0.15 and -
 | 45/0/560 | -0.16 / -0.5 | -0.18 / -0.2 | |
 | 60/0/400 | -0.14 / -0.6 | -0.05 / -0.6 | -0.19, -0.26, -0.08 |
 | 60/0/560 | | | -0.21, -0.17, -0.10 |
-| **70/0/560** | | | -0.05, -0.11, not run |
+| **70/0/560** | | | -0.05, -0.11, -0.03 |
 | 80/0/560 | | | -0.05, -0.13, -0.14 |
 
 Here nothing is retracted, and rounds count. On `field` without a review, 30/0/500 lost 0.83 / 4.1. With one, 60/25/500 changed three runs by -0.11, -0.11 and +0.20.
@@ -58,14 +61,15 @@ We did not stop on the trusted clips' error. It needs 50 rounds to show a platea
 
 ## Attackers in the largest and smallest districts
 
-One tuning seed each, with schedules that preceded the chosen ones. Version accuracy / recall.
+One tuning seed each. Cells are the version's accuracy / recall.
 
 | Attack | Fleet, schedule | Change |
 |---|---|---|
 | `min_max+largest`; `+smallest` | `full_size`, 60/0/560 | 0.00 / +0.1; -0.08 / -0.4 |
 | `gateway_2_votes+target2+largest` | The same | -0.09 / +0.2 |
-| `backdoor_pooled+largest+scaled+s0.15` | The same | +0.16 / -0.1. The release's triggered recall fell from 88.9 to 87.2; it was 88.2 with 400 invitations |
-| `preserve_errors+largest` | `metro`, 30/30/560 | -0.06 / -0.2 |
-| `hide_pooled+smallest` | `metro`, 35/25/560 | +0.10 / -0.1 |
+| `backdoor_pooled+largest+scaled+s0.15` | `full_size`, 70/0/560 | +0.09 / +0.2. The release's triggered recall went from 88.9 to 88.5 |
+| `preserve_errors+largest` | `metro`, 25/35/560 | +0.03 / +0.5 |
+| `hide_pooled+smallest` | The same | +0.02 / +0.3 |
 
-Fewer votes can list fewer districts: 3 of the backdoor's 6, in place of 5. Under `adaptive` and `hide_pooled`, the share of listed districts did not fall.
+Fewer votes make `suspects` noisier. It listed 4 of the backdoor's 6 districts in place of 5, and up to 1.3% of the honest districts in place of 0.5%.
+Under `adaptive` and `hide_pooled`, the share of the attacked districts that it listed did not fall.
