@@ -253,6 +253,7 @@ class CloudNode:
             self._coordinator.handle_disconnect(index)
             self.field.calibrator.connected_gateways.discard(index)
             self.recoverer.cohort_positions.pop(index, None)
+            self.recoverer.max_sleeps_s.pop(index, None)
             self.revocations.handle_disconnect(index)
 
     def handle_message(self, peer: str, message: Any, is_relayed: bool = False) -> None:
@@ -288,6 +289,7 @@ class CloudNode:
                 self._publisher.commit_window.handle_notice(message)
             case messages.GatewayState():
                 self.recoverer.cohort_positions.setdefault(index, message.cohort_position)
+                self.recoverer.max_sleeps_s[index] = message.max_sleep_s
                 self._publisher.handle_state(index, message)
                 self.revocations.update_gateway(index)
                 self._adopter.request_releases([self._publisher.sessions[index]])

@@ -104,6 +104,10 @@ class HeldVersion:
         self._host.store.put(LEVELS_TABLE, version.number, version.publication.levels)
         self._host.store.delete(LEVELS_TABLE, 0, version.number - RETAINED_VERSION_COUNT)
 
+    def get_max_sleep_s(self) -> float:
+        cohorts = self.round.cohorts.values() if self.round is not None and self.round.cohorts else ()
+        return max((cohort.plan.max_sleep_s for cohort in cohorts), default=0.0)
+
     def build_cohort_position(self, open_voters: Iterable[int]) -> CohortPosition | None:
         if self.round is None or not self.round.cohorts or not self.round.certified.version.is_training:
             return None

@@ -381,5 +381,6 @@ class GatewayNode:
             position,
             review_keys=self._held.review.keys,
             staged_key=messages.get_release_key(self._held.staged_release),
+            max_sleep_s=self._held.get_max_sleep_s(),
         )
         self.host.broadcast(clouds, state)

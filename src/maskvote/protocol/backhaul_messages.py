@@ -166,6 +166,7 @@ class GatewayState(Message, frozen=True, tag=50):
     gateway's monotonic clock, which a new leader adopts; it is None until a leader has sent one in this boot.
     `leader` sent the last RoundUpdate, and has not resigned.
     Only a session's first state has `cohort_position`. `staged_key` is the `release_key` of a staged release.
+    `max_sleep_s` is that of the held cohort plan, or 0. A restored backup may have a shorter one.
     """
 
     version_number: int
@@ -179,6 +180,7 @@ class GatewayState(Message, frozen=True, tag=50):
     cohort_position: CohortPosition | None = None
     review_keys: ReviewKeys = ReviewKeys()
     staged_key: tuple[int, int] | None = None
+    max_sleep_s: Annotated[float, msgspec.Meta(ge=0, le=86400)] = 0.0
 
 
 class ReleaseRequest(Message, frozen=True, tag=80):

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from statistics import median_low
 from typing import cast
 
 import msgspec
@@ -88,6 +89,7 @@ class Recoverer:
         self._refused_gateways: set[str] = set()  # during the latest request
         self.request_peers: set[str] = set()  # with a session since the latest request started
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
+        self.max_sleeps_s: dict[int, float] = {}  # GatewayState.max_sleep_s, by connected gateway
 
     def submit_request(
         self,
@@ -268,7 +270,10 @@ class Recoverer:
         record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
         change = build_command_change(state, self._anchor, operator, request, now_s, True, prepared)
-        version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
+        lost_sleep_s = median_low([sleep_s for sleep_s in self.max_sleeps_s.values() if sleep_s] or [0.0])
+        version_parts = build_version_change(
+            state, state.learning, now_s, has_release=True, lost_sleep_s=lost_sleep_s
+        ).parts
         topology, version = change.parts["topology"], version_parts["version"]
         assert isinstance(topology, Topology) and isinstance(version, Version)
         topology = adopt_cloud_registry(topology, self._anchor, clouds)

@@ -53,7 +53,13 @@ from maskvote.protocol.releases import Release
 from maskvote.protocol.stages import StageVerdict
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.release.computation import RELEASE_INTERVAL, is_release_due
-from maskvote.training.cohort import Cohort, CohortIndex, CohortProgress, estimate_missed_share
+from maskvote.training.cohort import (
+    MAX_SLEEP_FACTOR,
+    Cohort,
+    CohortIndex,
+    CohortProgress,
+    estimate_missed_share,
+)
 from maskvote.training.optimizer import is_schedule_finished
 from maskvote.training.plan import Planner
 
@@ -95,6 +101,9 @@ class OpenRound(msgspec.Struct, frozen=True):
 
     A schedule that waits only for the NextCohort takes its order from `key_index`, which its first version
     has. For `unwoken_s` after the round's first deadline, other sensors may still have a wake from before it.
+
+    `earlier_sleep_s` is the time from the version's start within which the sleeps of earlier plans end. It is
+    stored only while it exceeds the current plan's longest sleep.
     """
 
     is_waking: bool = False
@@ -104,6 +113,7 @@ class OpenRound(msgspec.Struct, frozen=True):
     key_index: int | msgspec.UnsetType = msgspec.UNSET
     unwoken_s: float | msgspec.UnsetType = msgspec.UNSET
     is_first_contact: bool | msgspec.UnsetType = msgspec.UNSET
+    earlier_sleep_s: float | msgspec.UnsetType = msgspec.UNSET
 
     def get_duration_s(self, period_s: float) -> float:
         return period_s + self.wait_s
@@ -344,18 +354,27 @@ def _is_release_due(state: ClusterState, learning: LearningState) -> bool:
     return learning.is_finished or (is_due and not state.release_jobs)
 
 
+def _compute_earlier_sleep_s(state: ClusterState, now_s: float) -> float:
+    """Return the remainder of OpenRound.earlier_sleep_s at `now_s`."""
+    open_round, period_s = state.open_round, state.parameters.round_period_s
+    duration_s = open_round.get_duration_s(period_s) if state.version.is_training else period_s
+    elapsed_s = max(0.0, now_s - state.version.deadline_s + duration_s)
+    return max(0.0, (open_round.earlier_sleep_s or 0.0) - elapsed_s)
+
+
 def _estimate_added_missed_share(
     state: ClusterState,
     learning: LearningState,
     inputs: CohortInputs,
     planner: Planner,
     closes_round: bool,
+    max_sleep_s: float,
 ) -> float:
     """Return `estimate_missed_share` for the plan that the next version adopts, or 0 if the plan stays."""
     stored, parameters = state.read_part(PLAN_PART, StoredPlan), inputs.parameters
     if learning.is_finished or not state.version.is_training or planner.sensor_count < MIN_WAITING_FLEET_SIZE:
         return 0.0
-    sleep_round_count = math.ceil(stored.plan.max_sleep_s / parameters.round_period_s)
+    sleep_round_count = math.ceil(max_sleep_s / parameters.round_period_s)
     period_ratio = state.parameters.round_period_s / parameters.round_period_s
     is_review_near = inputs.precedes_review and inputs.review_step - inputs.step < sleep_round_count
     announced = find_announced_cohort(stored, inputs)
@@ -398,12 +417,13 @@ def _plan_open_round(
     closes_round: bool,
     added_missed_share: float,
     candidate_wait_s: float | None,
+    max_sleep_s: float,
     now_s: float,
     cluster_time_s: float,
 ) -> OpenRound:
     """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them.
 
-    `candidate_wait_s` is EarlyStart.wait_s.
+    `candidate_wait_s` is EarlyStart.wait_s. Every sensor wakes within `max_sleep_s` from now.
     """
     previous, current = state.open_round, state.parameters
     is_idle = not state.version.is_training
@@ -424,7 +444,7 @@ def _plan_open_round(
     old_round_count = current.settings.round_count - state.version.publication.step
     is_longer = parameters.settings.round_count - learning.publication.step > old_round_count - closes_round
     has_cohort = old_size < sensor_count
-    sleep_round_count = state.cohort.plan.max_sleep_s / current.round_period_s if has_cohort else 1
+    sleep_round_count = max_sleep_s / current.round_period_s if has_cohort else 1
     misses_invitations = (is_faster and has_cohort) or (is_longer and old_round_count <= sleep_round_count)
     # Earlier changes expire within the longest sleep, by when every sensor has a wake from the new plan.
     expired_share = closes_round * MAX_MISSED_SHARE / sleep_round_count
@@ -434,26 +454,23 @@ def _plan_open_round(
     if candidate_wait_s is not None:
         wait_s = max(wait_s, candidate_wait_s)
     elif is_idle or learning.is_finished or misses_invitations:
-        wait_s = max(wait_s, state.cohort.plan.max_sleep_s)
+        wait_s = max(wait_s, max_sleep_s)
     elif is_faster:
         wait_s = max(
             wait_s,
             current.round_period_s + (not closes_round) * previous.get_duration_s(current.round_period_s),
         )
     if missed_share > MAX_MISSED_SHARE:
-        share_wait_s = state.cohort.plan.max_sleep_s
+        share_wait_s = max_sleep_s
     keeps_deadline, wait_s = wait_s == 0 and share_wait_s > 0, max(wait_s, share_wait_s)
-    if wait_s >= state.cohort.plan.max_sleep_s:
+    if wait_s >= max_sleep_s:
         missed_share = 0.0
     key_index, unwoken_s = None, 0.0
     if previous.unwoken_s and not learning.is_finished:
         elapsed_s = closes_round * (current.round_period_s + max(0.0, now_s - state.version.deadline_s))
         unwoken_s = max(0.0, previous.unwoken_s - elapsed_s)
-    elif state.next_cohort and not learning.is_finished and wait_s < state.cohort.plan.max_sleep_s:
-        key_index, unwoken_s = (
-            state.next_cohort.get_key_index(cluster_time_s),
-            state.cohort.plan.max_sleep_s - wait_s,
-        )
+    elif state.next_cohort and not learning.is_finished and wait_s < max_sleep_s:
+        key_index, unwoken_s = state.next_cohort.get_key_index(cluster_time_s), max_sleep_s - wait_s
     return OpenRound(
         wait_s > 0,
         wait_s,
@@ -509,6 +526,7 @@ def build_version_change(
     local_label_share: float | None = None,
     precedes_contacts: bool = False,
     cluster_time_s: float | None = None,
+    lost_sleep_s: float = 0.0,
 ) -> Change:
     """Return the change that ends the open round and publishes `learning`.
 
@@ -518,6 +536,7 @@ def build_version_change(
     `local_label_share` is that of ReviewState, if the round has measured it. With `precedes_contacts`, hardly
     any sensor has a wake yet, so the first contacts start again, and no round waits for sleeping sensors.
     `cluster_time_s` selects the day's NextCohort, and defaults to `now_s`, which is this node's own time.
+    In a restore, `lost_sleep_s` is the longest sleep of the plan that the gateways hold.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
     fleet = state.next_fleet if fleet is None else fleet
@@ -555,7 +574,9 @@ def build_version_change(
     else:
         planner = state.compute_cached("planner", ["parameters", "fleet", "topology"], build_planner)
     inputs = CohortInputs(parameters, fleet, topology or state.topology, learning.publication.step)
-    missed_share = _estimate_added_missed_share(state, learning, inputs, planner, closes_round)
+    earlier_sleep_s = max(_compute_earlier_sleep_s(state, now_s), lost_sleep_s)
+    max_sleep_s = max(state.cohort.plan.max_sleep_s, earlier_sleep_s)
+    missed_share = _estimate_added_missed_share(state, learning, inputs, planner, closes_round, max_sleep_s)
     early_start = EarlyStart(None, None)
     if learning.is_finished or state.next_cohort:
         # After a restore, the gateways may have followed a later cohort than the log's.
@@ -574,6 +595,7 @@ def build_version_change(
             closes_round,
             missed_share,
             early_start.wait_s,
+            max_sleep_s,
             now_s,
             cluster_time_s or now_s,
         ),
@@ -582,8 +604,13 @@ def build_version_change(
     if precedes_contacts and not learning.is_finished:
         # The leader may not know of all contacts, so the rounds need the turnout of an early start.
         open_round = _plan_first_round(planner, period_s)
-        unwoken_s = max(0.0, state.cohort.plan.max_sleep_s - open_round.wait_s)
+        unwoken_s = max(0.0, max_sleep_s - open_round.wait_s)
         open_round = msgspec.structs.replace(open_round, unwoken_s=unwoken_s or msgspec.UNSET)
+    else:
+        if not (state.version.is_training and state.version.invites_everyone):  # Sensors were given polls.
+            earlier_sleep_s = max_sleep_s
+        if earlier_sleep_s > planner.rollout.compute_poll_interval_s(period_s) * MAX_SLEEP_FACTOR:
+            open_round = msgspec.structs.replace(open_round, earlier_sleep_s=earlier_sleep_s)
     grid_s = now_s - math.remainder(now_s - state.version.deadline_s, state.parameters.round_period_s)
     start_s = grid_s if closes_round and abs(now_s - grid_s) <= MAX_GRID_LAG_PERIODS * period_s else now_s
     deadline_s = round(

@@ -49,6 +49,8 @@ def plan_early_start(
         expired_share = MAX_ADDED_SHARE * max(0.0, elapsed_s) / previous.plans[0].max_sleep_s
         share = max(0.0, previous.missed_share - expired_share)
         share += estimate_added_share(previous, previous_cells, cohort, inputs.fleet.get_cells())
+        # Tomorrow's candidates may already have a wake up to `previous.max_sleep_s` after midnight.
+        share += learning.is_finished * max(0.0, 1 - cohort.max_sleep_s / previous.max_sleep_s)
         if share <= MAX_ADDED_SHARE:
             cohort, wait_s = replace(cohort, missed_share=share), previous.max_sleep_s
     return EarlyStart(cohort if cohort.poll_count > 1 else None, wait_s)
