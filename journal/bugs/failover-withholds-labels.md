@@ -7,7 +7,10 @@
 **Cause.** A gateway dropped the former leader's label pages at once, and the new leader needs about a minute to sign those of 20,000 sensors. A voter gets its first labels in the wake of its vote, so it abstained meanwhile.
 Attackers need no labels. The simulator runs a round in seconds, which magnified the gap, but 200,000 labelled sensors would lose several real rounds. The gateway's code was as in 0.4.0, whose simulation delivered all labels before round 1.
 
-**Fix.** A gateway serves a former leader's pages for each sensor that the leader has sent none for, until the leader says that its pages are complete. A sensor already refuses pages older than those that it holds.
+**Fix.** Until the leader says that its pages are complete, a gateway serves each sensor's pages that arrived last from any cloud node. A sensor already refuses pages older than those that it holds.
 A restarted gateway has no former pages, so its sensors still wait for the leader.
+
+**A first fix was wrong.** It merged each former leader's pages into one fallback. When a node led again, the pages of its first leadership then replaced its successor's corrections, and an independent test
+got a withdrawn `leak` in 55 of 75 fetches, for 14.5 s.
 
 **Test.** `tests/field/test_label_failover.py`.

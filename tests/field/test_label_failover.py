@@ -1,5 +1,6 @@
 """A gateway keeps delivering labels while a new leader signs its own pages."""
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -28,6 +29,24 @@ def test_labels_arrive_before_the_new_leader_has_signed_them(monkeypatch):
     assert cluster.fetch_labels(0) == [LabelValue.LEAK] * 8
 
 
+@pytest.mark.parametrize("has_late_message", [False, True])
+def test_a_returning_leader_brings_back_no_corrected_page(has_late_message):
+    store, wrong, corrected = (
+        LabelPageStore(),
+        SensorPages(b"", 0, [(1, b"")]),
+        SensorPages(b"", 0, [(2, b"")]),
+    )
+    for cloud, pages in (("cloud-0", wrong), ("cloud-1", corrected)):
+        store.set_leader(cloud)
+        store.add_pages(cloud, LabelPages(True, {0: pages}, 1))
+    if has_late_message:
+        store.add_pages("cloud-0", LabelPages(False, {}, 1))
+    store.set_leader("cloud-0")
+    assert store.get_pages(0) == corrected
+    store.add_pages("cloud-0", LabelPages(True, {}, None))
+    assert store.get_pages(0) == corrected
+
+
 @given(st.lists(CLOUDS | MESSAGES), CLOUDS)
 def test_only_the_leaders_pages_remain_once_they_are_complete(events, leader):
     store, expected = LabelPageStore(), SensorPages(b"latest", 0, [])
@@ -39,8 +58,7 @@ def test_only_the_leaders_pages_remain_once_they_are_complete(events, leader):
             pages = dict.fromkeys(sensors, SensorPages(b"earlier", 0, []))
             store.add_pages(cloud, LabelPages(is_reset, pages, entry_index))
     store.set_leader(leader)
-    held = store.get_pages(1)
     store.add_pages(leader, LabelPages(True, {0: expected}, None))
-    assert (store.get_pages(0), store.get_pages(1)) == (expected, held)
+    assert store.get_pages(0) == expected
     store.add_pages(leader, LabelPages(False, {}, 1))
     assert [store.get_pages(sensor) for sensor in range(4)] == [expected, None, None, None]
