@@ -47,7 +47,9 @@ class UpgradedCluster(RunningCluster):
             assert [{**row, "note": ""} for row in listed] == [{**row, "note": ""} for row in closures]
         for expected in self.expected.get("alarms", []):
             assert sum(expected.items() <= row.items() for row in history) == 1
-            (alarm,) = (row for row in listed if row["sensor_id"] == expected["sensor_id"])
+            # The fixture's nights are old, so the sensor also becomes silent, which is an alarm of its own.
+            rows = [row for row in listed if row["sensor_id"] == expected["sensor_id"]]
+            (alarm,) = (row for row in rows if row["state"] != "silent")
             assert (alarm["state"], alarm["start"]) == (expected["state"], expected["start"])
             assert alarm["alarm_id"] == f"{expected['sensor_id']}-1"
 
