@@ -11,6 +11,8 @@ Attackers need no labels. The simulator runs a round in seconds, which magnified
 A restarted gateway has no former pages, so its sensors still wait for the leader.
 
 **A first fix was wrong.** It merged each former leader's pages into one fallback. When a node led again, the pages of its first leadership then replaced its successor's corrections, and an independent test
-got a withdrawn `leak` in 55 of 75 fetches, for 14.5 s.
+got a withdrawn `leak` in 55 of 75 fetches, for 14.5 s. The second kept the latest pages for ever, so a later failover revived a page that a leader had withdrawn by omitting it, in 21 of 80 fetches. A leader's complete set now replaces them.
+
+**Cost.** Labels that are withdrawn just after a failover can still be delivered until the new leader reaches that sensor, which took 5.5 s with 8,000 labelled sensors. The sensor's next wake corrects them.
 
 **Test.** `tests/field/test_label_failover.py`.

@@ -152,7 +152,7 @@ def test_few_labelled_sensors_teach_a_material_that_the_trusted_clips_lack():
 
 def test_few_labelled_sensors_teach_a_missing_material_in_a_favorable_run():
     """A guard against regressions: this run has 76.6 to 77.2%, and the plain mean 80.2."""
-    assert measure_thin_coverage("+unlabelled80", "robust", 1)["accuracy"] >= 75
+    assert measure_thin_coverage("+unlabelled80", "robust", 1)["accuracy"] >= 76
 
 
 @cache

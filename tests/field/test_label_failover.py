@@ -47,8 +47,8 @@ def test_a_returning_leader_brings_back_no_corrected_page(has_late_message):
     assert store.get_pages(0) == corrected
 
 
-@given(st.lists(CLOUDS | MESSAGES), CLOUDS)
-def test_only_the_leaders_pages_remain_once_they_are_complete(events, leader):
+@given(st.lists(CLOUDS | MESSAGES), CLOUDS, CLOUDS, st.booleans())
+def test_only_the_leaders_pages_remain_once_they_are_complete(events, leader, successor, is_reset):
     store, expected = LabelPageStore(), SensorPages(b"latest", 0, [])
     for event in events:
         if isinstance(event, str):
@@ -57,8 +57,13 @@ def test_only_the_leaders_pages_remain_once_they_are_complete(events, leader):
             cloud, is_reset, sensors, entry_index = event
             pages = dict.fromkeys(sensors, SensorPages(b"earlier", 0, []))
             store.add_pages(cloud, LabelPages(is_reset, pages, entry_index))
+    store.set_leader(successor)  # Otherwise it could have sent a complete set ahead of its election.
     store.set_leader(leader)
     store.add_pages(leader, LabelPages(True, {0: expected}, None))
     assert store.get_pages(0) == expected
     store.add_pages(leader, LabelPages(False, {}, 1))
+    assert [store.get_pages(sensor) for sensor in range(4)] == [expected, None, None, None]
+    store.set_leader(successor)
+    if is_reset:
+        store.add_pages(successor, LabelPages(True, {}, None))
     assert [store.get_pages(sensor) for sensor in range(4)] == [expected, None, None, None]

@@ -25,13 +25,14 @@ class LabelPageStore:
 
     def set_leader(self, leader: str) -> None:
         if leader != self._leader:
+            self._end_completeness(self._leader)
             self._complete_clouds &= {leader}
             self._former_leaders.add(self._leader)
             self._leader = leader
 
     def add_pages(self, cloud: str, message: LabelPages) -> None:
         if message.is_reset:
-            self._complete_clouds.discard(cloud)
+            self._end_completeness(cloud)
             self._former_leaders.discard(cloud)
             self._pages[cloud] = {}
         self._pages.setdefault(cloud, {}).update(message.sensors)
@@ -39,3 +40,9 @@ class LabelPageStore:
         # A late message of a former leader must not mark its pages for its next leadership.
         if message.entry_index is not None and (cloud == self._leader or cloud not in self._former_leaders):
             self._complete_clouds.add(cloud)
+
+    def _end_completeness(self, cloud: str) -> None:
+        """A leader omits sensors that need no page, so its complete set replaces all earlier pages."""
+        if cloud == self._leader and cloud in self._complete_clouds:
+            self._latest_pages = self._pages[cloud].copy()
+        self._complete_clouds.discard(cloud)
