@@ -242,3 +242,8 @@ def test_the_expected_size_of_a_release_lowers_only_the_mean_radio_time():
     saved_s = generous.airtimes.release_s - release_s
     assert saved_s > 0.25 and after.radio_seconds_mean == pytest.approx(before.radio_seconds_mean - saved_s)
     assert replace(after, radio_seconds_mean=before.radio_seconds_mean) == before
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="README.md#known-issues")
+def test_the_default_plan_fits_tiny_districts_on_a_slow_radio():
+    create_planner([2] * 400, bits_per_second=2000).choose_valid_schedule(None, None, None)
