@@ -19,11 +19,11 @@ A report for 90 nights needs 0.3 ms, of which compression is 0.16.
 |---|---|
 | Resolve disjoint labels in plain Python; keep one AES context; apply a table's predictors by one product; append a new report without sorting; skip reads of absent rows | A first report's merge and derivation: 2.05 to 0.83 ms. Within the noise for 90 nights |
 | Analyze a backlog in up to four worker processes | On the event loop, a derivation of 90 nights: 3 to 9 ms to 0.3 to 0.7. Of a first report: 0.4 to 0.3 |
-| Pause for seven times a step's duration while uploads are queued | 23.8 to 22.0 s of the leader's CPU for 20,000 sensors, where the sensors are the bottleneck. It mainly protects the uploads from [large records](report-shares.md) |
+| Pause for seven times a step's duration while uploads are queued | 23.8 to 22.0 s of the leader's CPU for 20,000 sensors, where the sensors are the bottleneck. It mainly protects the uploads from [large records](report-shares.md). [New suspect reports suspend it](bugs/deferred-reports-starve-backlog.md) |
 
 A worker computes a pure function of the record, the label rows, the time zone and the time. The node reads those inputs again when the result arrives, and uses it only if they are equal and the same nights count.
 Otherwise it repeats the analysis. Events, checkpoints, the rule and the signature stay on the event loop and read the current state, so no worker needs a key or can undo an alarm.
-Up to 256 queued sensors, and all new suspect reports, are derived on the event loop, since a process takes 0.3 s to start.
+Up to 256 queued sensors, and in each step the next new suspect reports, are derived on the event loop, since a process takes 0.3 s to start.
 
 ## Results
 

@@ -3,8 +3,8 @@
 After an outage or a restore the whole fleet is queued.
 """
 
-from collections import Counter, OrderedDict
-from collections.abc import Iterable
+from collections import Counter, OrderedDict, deque
+from collections.abc import Iterable, Iterator
 from enum import IntEnum
 from itertools import filterfalse
 
@@ -12,6 +12,7 @@ from maskvote.protocol.report_backhaul import MAX_LIGHT_WEIGHT
 from maskvote.runtime.host import Clock
 
 COUNT_INTERVAL_S = 3600.0  # in which a sensor's reports go first up to MAX_LIGHT_WEIGHT
+URGENT_TURN_COUNT = 4  # for each turn of the ROUTINE queue
 
 SensorQueue = OrderedDict[int, None]
 
@@ -31,8 +32,8 @@ LARGE_KINDS = QueueKind.LARGE_REQUIRED, QueueKind.LARGE_SUSPECT, QueueKind.LARGE
 
 
 class UpdateQueues:
-    """Of the small records, those with new suspect reports go first. Older suspects, labelled sensors and all
-    others then take turns. So do the queues of large records, so that none can starve another.
+    """Small records with new suspect reports have their own budget in each step. Older suspects, labelled
+    sensors and the queues of SMALL_KINDS take turns in a fixed cycle, as do the queues of LARGE_KINDS.
 
     Invariant: a sensor with a priority is also in a queue of SMALL_KINDS.
     """
@@ -42,7 +43,10 @@ class UpdateQueues:
         self._queues = [SensorQueue() for _ in QueueKind]
         self._new, self._suspect, self._labelled = SensorQueue(), SensorQueue(), SensorQueue()
         self._new_weights: Counter[int] = Counter()  # by sensor, in this interval
-        self._interval_end_s, self._small_turn, self._large_turn = 0.0, 0, 0
+        self._interval_end_s = 0.0
+        urgent, routine = (self._queues[kind] for kind in SMALL_KINDS)
+        self._small_turns = deque([self._suspect, self._labelled, urgent] * URGENT_TURN_COUNT + [routine])
+        self._large_turns = deque(self._queues[kind] for kind in LARGE_KINDS)
 
     @property
     def has_new_reports(self) -> bool:
@@ -79,22 +83,29 @@ class UpdateQueues:
     def add_labelled_sensors(self, sensors: Iterable[int]) -> None:
         self._labelled |= dict.fromkeys(sensors)
 
-    def take_small_record(self) -> tuple[int, QueueKind]:
-        """Remove the next sensor from the queues of SMALL_KINDS, and return it with its first kind."""
-        urgent = self._queues[QueueKind.URGENT]
-        others = urgent or self._queues[QueueKind.ROUTINE]
-        queues = [queue for queue in (self._suspect, self._labelled, others) if queue]
-        self._small_turn += 1
-        sensor = next(iter(self._new or queues[self._small_turn % len(queues)]))
-        kind = QueueKind.URGENT if sensor in urgent else QueueKind.ROUTINE
-        self.remove_sensor(sensor, *SMALL_KINDS)
-        return sensor, kind
+    def take_new_records(self) -> Iterator[tuple[int, QueueKind]]:
+        """Like `take_small_records`, for the sensors with new suspect reports."""
+        return self._drain_queue(self._new)
+
+    def take_small_records(self) -> Iterator[tuple[int, QueueKind]]:
+        """Remove each sensor from the queues of SMALL_KINDS as it is yielded, with its first kind.
+
+        A turn lasts until its queue is empty or the caller's budget is spent, so it limits the cost of a
+        queue's records, not their number.
+        """
+        for queue in _rotate_turns(self._small_turns):
+            yield from self._drain_queue(queue)
+
+    def _drain_queue(self, queue: SensorQueue) -> Iterator[tuple[int, QueueKind]]:
+        while queue:
+            sensor = next(iter(queue))
+            kind = QueueKind.URGENT if sensor in self._queues[QueueKind.URGENT] else QueueKind.ROUTINE
+            self.remove_sensor(sensor, *SMALL_KINDS)
+            yield sensor, kind
 
     def select_large_record(self) -> tuple[int, QueueKind]:
         """Return the next sensor of the queues of LARGE_KINDS, and the first of its kinds."""
-        queues = [self._queues[kind] for kind in LARGE_KINDS if self._queues[kind]]
-        self._large_turn += 1
-        sensor = next(iter(queues[self._large_turn % len(queues)]))
+        sensor = next(iter(next(_rotate_turns(self._large_turns))))
         return sensor, next(kind for kind in LARGE_KINDS if sensor in self._queues[kind])
 
     def remove_sensor(self, sensor: int, *kinds: QueueKind) -> None:
@@ -103,3 +114,11 @@ class UpdateQueues:
             self._queues[kind].pop(sensor, None)
         for queue in (self._new, self._suspect, self._labelled) if QueueKind.URGENT in kinds else ():
             queue.pop(sensor, None)
+
+
+def _rotate_turns(turns: deque[SensorQueue]) -> Iterator[SensorQueue]:
+    """Yield the non-empty queues of one cycle. The next call continues after the last one yielded."""
+    for _ in range(len(turns)):
+        turns.rotate(-1)
+        if turns[-1]:
+            yield turns[-1]

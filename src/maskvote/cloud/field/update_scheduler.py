@@ -3,11 +3,15 @@
 Large records are always analyzed by a worker, and only that turn merges their deferred reports. They use all
 idle workers, and one job beside a backlog of small records or an operator's request
 (journal/report-shares.md).
+
+Invariant: every non-empty queue is served within a bounded number of steps, whatever the others hold. A step
+has separate budgets for new suspect reports, for the backlog and for submitting jobs, and the queues that
+share a budget take turns (journal/bugs/deferred-reports-starve-backlog.md).
 """
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from itertools import filterfalse
+from itertools import filterfalse, islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,12 +26,13 @@ from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.runtime.host import Host
 
 STEP_DELAY_S = 0.001
-UPDATES_PER_STEP, BATCHES_PER_STEP = 32, 256  # Each step takes 10 to 20 ms.
+UPDATES_PER_STEP, BATCHES_PER_STEP = 32, 256  # Such a budget takes 10 to 20 ms.
 MAX_INLINE_SENSOR_COUNT = 256  # Fewer small records are derived about as soon as a process starts.
 FACTS_PER_JOB = 8192  # 20 records of 91 nights, or 190 first reports: 50 to 100 ms
 BACKLOG_SENSOR_COUNT = 1000
 # While uploads are queued, a step is followed by a pause of this many times its duration. The uploads then
-# get most of the event loop, and more of each sensor's reports share one derivation.
+# get most of the event loop, and more of each sensor's reports share one derivation. New suspect reports
+# suspend the pause.
 UPLOAD_PAUSE_FACTOR, MAX_UPLOAD_PAUSE_S = 7, 0.5
 # Beside a busy event loop, each turn of a request waits for a step, and its thread 5 ms for the GIL after
 # each NumPy call. A command makes several requests, so the slowdown outlasts one by REQUEST_GAP_S.
@@ -84,7 +89,7 @@ class UpdateScheduler:
             is_urgent = self.count_sensors(QueueKind.URGENT) or self.queues.has_new_reports
             is_slow = self._is_serving() and self.has_backlog and not is_urgent
             pause_s = is_slow * SLOW_STEP_DELAY_S
-            if self._reports.has_queued_uploads:
+            if self._reports.has_queued_uploads and not self.queues.has_new_reports:
                 pause_s = max(pause_s, min(UPLOAD_PAUSE_FACTOR * self._step_duration_s, MAX_UPLOAD_PAUSE_S))
             self._is_scheduled = True
             self._host.background.call_later(STEP_DELAY_S + pause_s, self._run_step)
@@ -110,7 +115,8 @@ class UpdateScheduler:
             self._is_scheduled = False
             return
         start_s = self._host.clock.get_time_s()
-        sensors = self._update_sensors()
+        sensors = self._update_sensors((sensor, None) for sensor, _ in self.queues.take_new_records())
+        sensors += self._update_sensors(self._take_backlog_updates())
         if self._pool.has_capacity and self._is_large_turn():
             self._submit_large_record()
         if self._pool.has_capacity and self._is_pooling():  # The turn above may have submitted no job.
@@ -119,19 +125,19 @@ class UpdateScheduler:
         self._on_step(np.array(sensors, np.intp))
         self.schedule_step()
 
-    def _update_sensors(self) -> list[int]:
-        """New suspect reports precede the workers' results, and never wait for a worker."""
+    def _take_backlog_updates(self) -> Iterator[tuple[int, AnalysisTask | None]]:
+        while self._pool.has_results:
+            task = self._pool.take_result()
+            yield task.sensor, task
+        if not self._is_pooling():
+            yield from ((sensor, None) for sensor, _ in self.queues.take_small_records())
+
+    def _update_sensors(self, updates: Iterator[tuple[int, AnalysisTask | None]]) -> list[int]:
+        """Spend one budget on `updates`. An update without a task is analyzed on the event loop."""
         sensors, batch_count = list[int](), 0
-        for _ in range(UPDATES_PER_STEP):
-            if self._pool.has_results and not self.queues.has_new_reports:
-                task: AnalysisTask | None = (result := self._pool.take_result())
-                sensor = result.sensor
-            elif not self._has_inline_work():
-                break
-            elif (entry := self._take_small_record()) is None:
+        for sensor, task in islice(updates, UPDATES_PER_STEP):
+            if task is None and self._requeue_large_record(sensor):
                 continue
-            else:
-                sensor, task = entry[0], None
             if sensor < self._state.fleet.sensor_count:
                 with self._host.row_errors.isolate_sensor("alarms", sensor):
                     batch_count += self._update_sensor(sensor, task)
@@ -154,22 +160,22 @@ class UpdateScheduler:
             self.queues.remove_sensor(sensor, *SMALL_KINDS, QueueKind.LARGE_REQUIRED)
         return batch_count if analysis is None else 0
 
-    def _take_small_record(self) -> tuple[int, QueueKind] | None:
-        """Return None if the next sensor is not in the open round, or has moved to LARGE_REQUIRED."""
-        sensor, kind = self.queues.take_small_record()
-        if sensor in self._reports.records.large_sensors:
+    def _requeue_large_record(self, sensor: int) -> bool:
+        """Return whether `sensor`, which has left the queues of SMALL_KINDS, has moved to LARGE_REQUIRED."""
+        if is_large := sensor in self._reports.records.large_sensors:
             self.queues.add_sensors(QueueKind.LARGE_REQUIRED, [sensor])
-            return None
-        return (sensor, kind) if sensor < self._state.fleet.sensor_count else None
+        return is_large
 
     def _submit_small_records(self) -> None:
         tasks, fact_count, time_s = list[AnalysisTask](), 0, self._reports.clock.get_time_s()
-        while fact_count < FACTS_PER_JOB and self.queues.count_sensors(*SMALL_KINDS):
+        for sensor, kind in self.queues.take_small_records():
             fact_count += BASE_FACT_COUNT
-            if (entry := self._take_small_record()) is not None:
-                with self._host.row_errors.isolate_sensor("alarms", entry[0]):
-                    tasks.append(self._deriver.create_task(*entry, time_s))
+            if not self._requeue_large_record(sensor) and sensor < self._state.fleet.sensor_count:
+                with self._host.row_errors.isolate_sensor("alarms", sensor):
+                    tasks.append(self._deriver.create_task(sensor, kind, time_s))
                     fact_count += count_facts(tasks[-1].inputs.record)
+            if fact_count >= FACTS_PER_JOB:
+                break
         if tasks:
             self._pool.submit_tasks(tasks)
 
