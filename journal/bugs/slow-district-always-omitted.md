@@ -13,8 +13,9 @@ line.
 
 ## Fix
 
-The leader notes how long a report took that came after its pass. For the rest of the session it allows that gateway 1.5 times as
-long, up to 40% of the period. The rate of the gateway's own updates was the other candidate, but it misses a slow uplink, and
+The leader notes how long a report took that came after its pass. For the rest of the session it allows that gateway three times as
+long, up to 40% of the period. A factor of 1.5 was too small: on lines of 2.5 kbit/s, later reports took up to 2.1 times as long, and the
+district lost further rounds on 5 of 8 seeds. With three, it lost none on 12. The rate of the gateway's own updates was the other candidate, but it misses a slow uplink, and
 would reward a gateway that never reports.
 
 ## Cost

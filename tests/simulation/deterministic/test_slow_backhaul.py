@@ -99,18 +99,19 @@ def test_district_whose_report_needs_most_of_the_period_is_counted(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("slow_bit_rate", "other_bit_rate"),
+    ("slow_bit_rate", "other_bit_rate", "seed"),
     [
-        (SLOW_BIT_RATE, FAST_BIT_RATE),
-        (SLOW_BIT_RATE / 5, FAST_BIT_RATE),
-        (SLOW_BIT_RATE / 8, 2 * SLOW_BIT_RATE),
+        (SLOW_BIT_RATE, FAST_BIT_RATE, 1),
+        (SLOW_BIT_RATE / 5, FAST_BIT_RATE, 1),
+        (SLOW_BIT_RATE / 8, 2 * SLOW_BIT_RATE, 1),
+        (SLOW_BIT_RATE / 8, 2 * SLOW_BIT_RATE, 2),
     ],
 )
 def test_district_with_two_lines_slower_than_all_others_is_omitted_at_most_once(
-    monkeypatch, slow_bit_rate, other_bit_rate
+    monkeypatch, slow_bit_rate, other_bit_rate, seed
 ):
     cluster = create_throttled_cluster(
-        monkeypatch, (30, 4, 8, 8, 8, 8, 8, 8), [slow_bit_rate] * 2 + [other_bit_rate] * 6
+        monkeypatch, (30, 4, 8, 8, 8, 8, 8, 8), [slow_bit_rate] * 2 + [other_bit_rate] * 6, seed
     )
     cluster.boot_machines()
     assert cluster.scheduler.run_for(5 * ROUND_PERIOD_S, lambda: cluster.log.count_rounds() == 4)

@@ -17,6 +17,8 @@ from maskvote.cloud.state.invitations import get_invited_sensors
 
 # The line also carries vote copies, and the rate is an estimate.
 TRANSFER_MARGIN = 1.5
+# One late report is a single sample, and later ones on the same line have taken over twice as long.
+LATE_REPORT_MARGIN = 3.0
 # For each of the two passes, unless one report needs longer.
 MAX_PERIOD_SHARE = 0.4
 BYTES_PER_INVITATION = 20  # its share of the update, of both requests and of the tally
@@ -36,7 +38,7 @@ class TransferEstimator:
     def estimate_transfer_s(self, gateway: int) -> float:
         """Count all districts of `gateway` and their preparation, which may all precede a report."""
         if gateway not in self._estimates_s:
-            observed_s = TRANSFER_MARGIN * self._publisher.sessions[gateway].late_report_s
+            observed_s = LATE_REPORT_MARGIN * self._publisher.sessions[gateway].late_report_s
             self._estimates_s[gateway] = max(
                 self._compute_transfer_s(gateway), min(observed_s, self.max_pass_duration_s)
             )
