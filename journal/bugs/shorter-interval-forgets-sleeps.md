@@ -15,3 +15,5 @@ A restore starts it from the median of the gateways' plans, which `GatewayState.
 **Remaining.** A gateway reports only its current plan, so a restore misses an interval that was both lengthened and shortened again after the backup. The timers of stages and calibration still follow the current plan.
 
 **Tests.** `tests/cloud/test_shortened_sleeps.py`.
+
+The test of stages on real processes had relied on the bug: it shortened the interval from 88 s to 4 s, and expected `retrain` to end within a minute. Its setup now lets the old interval pass. Its limits are unchanged.

@@ -22,12 +22,16 @@ from maskvote.protocol.sensor_messages import (
 )
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.sensor.client import GatewayClient, Progress
+from maskvote.training.cohort import MAX_SLEEP_FACTOR
+from maskvote.training.plan_rollout import POLL_INTERVAL_PERIODS
 from tests.cli.test_initial_release import InitializedCluster
 from tests.field.scripted_scores import NIGHT_COUNT, ScriptedScores, create_batches
 from tests.provisioning.running_cluster import run_cli, wait_until
 from tests.upgrade.clips import write_clips
 
 DEPLOYED_ACCURACY = 90
+# Under the poll interval that `init` chooses. A shorter one speeds up `retrain` only once this has passed.
+INITIAL_MAX_SLEEP_S = 2 * POLL_INTERVAL_PERIODS * MAX_SLEEP_FACTOR
 
 
 def create_cluster(directory, sensor_count, district_count):
@@ -80,12 +84,14 @@ class ScriptedFleet:
 
     def deploy_first_release(self):
         self.cluster.run("configure", "--poll-interval-s", 4, "--now")  # Version 0 is never sent.
+        earlier_sleep_end_s = time.monotonic() + INITIAL_MAX_SLEEP_S
         self._run_wakes_until(lambda progress: progress.released_version)
         labels = [int(LabelValue.LEAK if flag else LabelValue.NO_LEAK) for flag in self.scores.has_leak]
         ends_s = self._first_night_s - 7200, self._first_night_s + NIGHT_COUNT * 86400
         ranges = commands.LabelRanges(*([time_s] * len(labels) for time_s in ends_s), labels)
         names = [f"S{index}" for index in range(len(labels))]
         self.cluster.client.run_command(commands.ImportLabels(names, ranges))
+        time.sleep(max(0.0, earlier_sleep_end_s - time.monotonic()))
 
     def try_release(self, gain, is_vouching):
         """Retrain, and return `releases show` once the stages have ended or wait for approval.
