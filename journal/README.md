@@ -141,6 +141,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [A trial tests on sensors that did not train](held-out-sensors.md)
 - [Three figures of the simulator that misled](misleading-figures.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Hours and radio time at full size, before and after](speed-at-full-size.md)
 - [Signal family A](signal-family-a.md)
 - [Held-out signal family B](signal-family-b.md)
 - [Signal family C](signal-family-c.md)

@@ -46,6 +46,16 @@ The same command with 10 rounds and `cohort_size = 800`, alternately with 0.3.0 
 
 An earlier pair of 12 rounds gave 0.66 and 0.27 s, both on a busy host. The host's load moves p99 by more than the two releases differ, so only the aggregation's gain is beyond doubt.
 
+The final code, commit bf2cc593, ran all 20 rounds alternately with each release, on seeds 4001 to 4003 and a quieter host:
+
+| | 0.3.0 | Now | 0.4.0 | Now |
+|---|---|---|---|---|
+| p99, s | 0.43 / 0.23 / 0.30 | 0.24 / 0.25 / 0.20 | 0.73 / 0.70 / 0.55 | 0.31 / 0.23 / 0.20 |
+| Median, s | 0.23 / 0.19 / 0.21 | 0.18 / 0.17 / 0.16 | 0.23 / 0.35 / 0.28 | 0.24 / 0.17 / 0.15 |
+| Waiting for the host, CPU s | 91 / 3 / 11 | 4 / 11 / 5 | 16 / 46 / 2 | 106 / 3 / 1 |
+
+Its p99 is a third of 0.4.0's, and within the range of 0.3.0's. The cloud nodes take three times the CPU time of 0.3.0's.
+
 ## The second fit
 
 A late vote makes the leader fit the probes again, on a matrix of 14 MB. The rule is the same as before: on equal inputs, its outputs differ by at most 2e-5 of their norm.

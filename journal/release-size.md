@@ -111,3 +111,7 @@ A step took 13 ms under a profiler: 47% for the student's passes, 29% for the te
 | A compiled kernel | About half the time. Not built: the package has no compiled code |
 
 A large fleet's release takes 28 to 36 CPU seconds. It took 42 on the first of those inputs, and 46 to 54 at full size. The limit of 2 s on 32 cores is out of reach, since the steps are sequential and 10 ms each.
+
+## An independent measurement
+
+On unused seeds, fleets of 20,000 to 200,000 labelled sensors lost [0.27 ± 0.03 points](speed-at-full-size.md#attacks), of which the shorter schedule explains 0.07. That is twice the loss on the seeds that chose the constants.
