@@ -8,11 +8,17 @@ from maskvote.cloud.field.label_publisher import LabelPublisher
 from maskvote.cloud.reports.label_pages import PageDistributor
 from maskvote.gateway.label_page_store import LabelPageStore
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.protocol.report_backhaul import LabelPages, SensorPages
+from maskvote.protocol.log_messages import Ballot
+from maskvote.protocol.report_backhaul import LabelPages, LeaderPosition, SensorPages
 from tests.field.alarm_harness import AlarmCluster
 
-CLOUDS = st.sampled_from(["cloud-0", "cloud-1", "cloud-2"])
-MESSAGES = st.tuples(CLOUDS, st.booleans(), st.sets(st.integers(0, 3)), st.sampled_from([None, 1]))
+
+def create_position(commit_index, ballot_counter):
+    return LeaderPosition(commit_index, Ballot(ballot_counter, ballot_counter % 3, bytes(8)))
+
+
+def create_pages(cursor):
+    return SensorPages(b"", 0, [(cursor, b"")])
 
 
 def test_labels_arrive_before_the_new_leader_has_signed_them(monkeypatch):
@@ -31,39 +37,41 @@ def test_labels_arrive_before_the_new_leader_has_signed_them(monkeypatch):
 
 @pytest.mark.parametrize("has_late_message", [False, True])
 def test_a_returning_leader_brings_back_no_corrected_page(has_late_message):
-    store, wrong, corrected = (
-        LabelPageStore(),
-        SensorPages(b"", 0, [(1, b"")]),
-        SensorPages(b"", 0, [(2, b"")]),
-    )
-    for cloud, pages in (("cloud-0", wrong), ("cloud-1", corrected)):
-        store.set_leader(cloud)
-        store.add_pages(cloud, LabelPages(True, {0: pages}, 1))
+    store, wrong, corrected = LabelPageStore(), create_pages(1), create_pages(2)
+    store.add_pages(LabelPages(create_position(1, 1), True, {0: wrong}, 1))
+    store.add_pages(LabelPages(create_position(1, 2), True, {0: corrected}, 1))
     if has_late_message:
-        store.add_pages("cloud-0", LabelPages(False, {}, 1))
-    store.set_leader("cloud-0")
+        store.add_pages(LabelPages(create_position(1, 1), False, {0: wrong}, 1))
     assert store.get_pages(0) == corrected
-    store.add_pages("cloud-0", LabelPages(True, {}, None))
+    store.add_pages(LabelPages(create_position(1, 4), True, {}, None))
     assert store.get_pages(0) == corrected
 
 
-@given(st.lists(CLOUDS | MESSAGES), CLOUDS, CLOUDS, st.booleans())
-def test_only_the_leaders_pages_remain_once_they_are_complete(events, leader, successor, is_reset):
-    store, expected = LabelPageStore(), SensorPages(b"latest", 0, [])
-    for event in events:
-        if isinstance(event, str):
-            store.set_leader(event)
-        else:
-            cloud, is_reset, sensors, entry_index = event
-            pages = dict.fromkeys(sensors, SensorPages(b"earlier", 0, []))
-            store.add_pages(cloud, LabelPages(is_reset, pages, entry_index))
-    store.set_leader(successor)  # Otherwise it could have sent a complete set ahead of its election.
-    store.set_leader(leader)
-    store.add_pages(leader, LabelPages(True, {0: expected}, None))
-    assert store.get_pages(0) == expected
-    store.add_pages(leader, LabelPages(False, {}, 1))
-    assert [store.get_pages(sensor) for sensor in range(4)] == [expected, None, None, None]
-    store.set_leader(successor)
-    if is_reset:
-        store.add_pages(successor, LabelPages(True, {}, None))
-    assert [store.get_pages(sensor) for sensor in range(4)] == [expected, None, None, None]
+def test_a_restored_log_replaces_the_pages_of_a_higher_ballot():
+    store = LabelPageStore()
+    store.add_pages(LabelPages(create_position(9, 50), True, {0: create_pages(1), 1: create_pages(1)}, 9))
+    store.add_pages(LabelPages(create_position(2**24, 1), True, {0: create_pages(2)}, 2**24))
+    assert [store.get_pages(0), store.get_pages(1)] == [create_pages(2), None]
+
+
+@given(st.lists(st.lists(st.sets(st.integers(0, 3)), min_size=1, max_size=3), min_size=1), st.data())
+def test_the_last_leaders_pages_prevail_in_any_order_of_the_links(leaderships, data):
+    """Each leadership sends its batches of sensors, and only the last batch completes its set."""
+    store, links = LabelPageStore(), [[], [], []]
+    for counter, batches in enumerate(leaderships, 1):
+        for index, sensors in enumerate(batches):
+            pages, is_last = dict.fromkeys(sensors, create_pages(counter)), index == len(batches) - 1
+            position = create_position(counter // 2, counter)
+            links[counter % 3].append(LabelPages(position, index == 0, pages, 1 if is_last else None))
+    highest_cursors = [0] * 4
+    while any(links):
+        store.add_pages(data.draw(st.sampled_from([link for link in links if link])).pop(0))
+        for sensor in range(4):
+            if (pages := store.get_pages(sensor)) is not None:
+                assert pages.pages[0][0] >= highest_cursors[sensor]
+                highest_cursors[sensor] = pages.pages[0][0]
+    labelled = set().union(*leaderships[-1])
+    expected = [create_pages(len(leaderships)) if sensor in labelled else None for sensor in range(4)]
+    assert [store.get_pages(sensor) for sensor in range(4)] == expected
+    store.add_pages(LabelPages(create_position(len(leaderships), len(leaderships) + 1), True, {}, None))
+    assert [store.get_pages(sensor) for sensor in range(4)] == expected

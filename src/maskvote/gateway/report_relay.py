@@ -90,10 +90,7 @@ class ReportRelay:
     # Cloud nodes
 
     def set_leader(self, leader: str | None) -> None:
-        """The last leader's pages are served until there is another."""
         self._leader, self._is_leader_connected = leader or self._leader, leader is not None
-        if leader is not None:
-            self._pages.set_leader(leader)
 
     def handle_session_change(self, peer: str) -> None:
         if peer in self._uploaders:
@@ -125,7 +122,7 @@ class ReportRelay:
             self.contacts.write_row(key)
 
     def _store_pages(self, cloud: str, message: messages.LabelPages) -> None:
-        self._pages.add_pages(cloud, message)
+        self._pages.add_pages(message)
         self._host.send(cloud, messages.LabelPagesReceipt())
         if message.entry_index is not None and message.entry_index != self._label_entry_index:
             self._label_entry_index = message.entry_index

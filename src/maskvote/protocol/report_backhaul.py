@@ -8,6 +8,7 @@ import numpy as np
 
 from maskvote.protocol.clock_proofs import MAX_PROOF_SIZE_BYTES, NONCE_SIZE_BYTES
 from maskvote.protocol.device_status import DEVICE_ROW
+from maskvote.protocol.log_messages import Ballot, Natural
 from maskvote.protocol.reports import TOKEN_SIZE_BYTES
 
 MAX_UPLOAD_REPORT_COUNT, MAX_UPLOAD_CONTACT_COUNT = 32, 512
@@ -178,9 +179,17 @@ class SensorPages(_Message, frozen=True):
     pages: list[tuple[int, bytes]]
 
 
-class LabelPages(_Message, frozen=True, tag=107):
-    """`is_reset` first drops all held pages. The labels up to log entry `entry_index` are complete."""
+class LeaderPosition(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """It rises within a leadership, with each successor, and with a restore, which may lower the ballot."""
 
+    commit_index: Natural
+    ballot: Ballot
+
+
+class LabelPages(_Message, frozen=True, tag=107):
+    """`is_reset` starts a set that replaces all held pages. It is complete up to log entry `entry_index`."""
+
+    position: LeaderPosition
     is_reset: bool
     sensors: dict[int, SensorPages]
     entry_index: int | None

@@ -7,7 +7,7 @@ import numpy as np
 from maskvote.cloud.state.assignments import list_gateway_districts, list_sensor_gateways
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.keys import get_gateway_name
-from maskvote.protocol.report_backhaul import LabelPages, SensorPages
+from maskvote.protocol.report_backhaul import LabelPages, LeaderPosition, SensorPages
 from maskvote.runtime.host import Host
 
 MESSAGE_SIZE_BYTES = 2048  # It delays a round on a slow backhaul by under a second.
@@ -93,6 +93,7 @@ class PageDistributor:
         for sensor in selected:
             del session.unsent[sensor]
         session.entry_index = None if session.unsent else self._entry_index
-        message = LabelPages(session.needs_reset, selected, session.entry_index)
+        position = LeaderPosition(self._state.log.commit_index, self._state.log.promised_ballot)
+        message = LabelPages(position, session.needs_reset, selected, session.entry_index)
         session.needs_reset, session.is_awaiting_receipt = False, True
         self._host.send(get_gateway_name(gateway), message)
