@@ -12,8 +12,9 @@ A restore starts it from the median of the gateways' plans, which `GatewayState.
 
 **Rejected.** Ignoring the candidates' wait in any version with a shorter sleep is simpler. But it covers neither a running schedule nor a restore, and where the interval follows the fleet's size, one revocation would cost the early start for a whole sleep.
 
-**Remaining.** A gateway reports only its current plan, so a restore misses an interval that was both lengthened and shortened again after the backup. The timers of stages and calibration still follow the current plan.
+**Two more places had the mistake.** A gateway reported only its current plan, so a restore missed an interval that was lengthened and shortened again after the backup. It now stores and counts down the earlier sleep too.
+The timers of stages and of a rollout's alarm rule followed the current plan, and so took sleeping sensors for absent ones. They now use the longest sleep at their own start.
 
-**Tests.** `tests/cloud/test_shortened_sleeps.py`.
+**Tests.** `tests/cloud/test_shortened_sleeps.py`, and the two that `-k sleeps_of_a_longer_interval` selects.
 
 The test of stages on real processes had relied on the bug: it shortened the interval from 88 s to 4 s, and expected `retrain` to end within a minute. Its setup now lets the old interval pass. Its limits are unchanged.

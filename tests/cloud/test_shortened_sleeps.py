@@ -83,12 +83,7 @@ def test_interval_that_is_shortened_during_a_schedule_is_remembered_in_later_rou
     assert end_s <= cluster.state.version.deadline_s <= end_s + 10
 
 
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-
-
-@pytest.mark.parametrize(
-    "is_reverted", [False, pytest.param(True, id="reverted_interval", marks=known_issue)]
-)
+@pytest.mark.parametrize("is_reverted", [False, True])
 def test_retrain_after_a_restore_waits_for_the_sleeps_of_a_lost_longer_interval(is_reverted):
     cluster = create_idle_cluster()
     backup = cluster.take_backup()

@@ -353,6 +353,18 @@ def test_stage_becomes_overdue_although_no_one_has_asked_for_the_status(has_fail
     assert build_status(cluster.leader).progress.is_stage_overdue
 
 
+def test_stage_is_not_overdue_while_the_sleeps_of_a_longer_interval_last():
+    cluster = StagedCluster()
+    cluster.run_command(commands.Configure(poll_interval_s=400.0))
+    cluster.run_command(commands.Retrain())
+    cluster.reports_scores = False
+    cluster.wait_for(lambda: cluster.state.releases.staged, 2000)
+    cluster.run_command(commands.Configure(poll_interval_s=20.0), is_immediate=True)
+    cluster.scheduler.run_for(TIMEOUT_SLEEP_COUNT * cluster.state.cohort.plan.max_sleep_s + 2)
+    assert not build_status(cluster.leader).progress.is_stage_overdue
+    cluster.wait_for(lambda: cluster.leader.field.stages.is_overdue(), TIMEOUT_SLEEP_COUNT * 450)
+
+
 def test_leak_clips_that_a_vote_has_used_do_not_count_as_suspect(monkeypatch):
     """Without imported labels, only the sensors know which batches have leaks."""
 

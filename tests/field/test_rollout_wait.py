@@ -53,6 +53,20 @@ def test_alarm_ends_wait_for_most_reachable_sensors_and_for_no_commit(outage):
     assert cluster.list_history(cloud=0) == ["1 leak", "1 clear", "2 leak"]
 
 
+def test_the_wait_covers_the_sleeps_of_a_longer_interval(monkeypatch):
+    monkeypatch.setattr(calibration, "ROLLOUT_SLEEP_COUNT", 1.75)
+    cluster = AlarmCluster(3, 4)
+    cluster.run_command(commands.Configure(poll_interval_s=400.0), is_immediate=True)
+    cluster.run_command(commands.Configure(rounds=1), is_immediate=True)  # Voters sleep only for a round.
+    cluster.wait_for(lambda: not cluster.state.version.is_training)
+    cluster.deploy_release()
+    cluster.run_command(commands.Configure(poll_interval_s=20.0), is_immediate=True)
+    cluster.scheduler.run_for(2 * cluster.state.cohort.plan.max_sleep_s)
+    assert list_deferrals(cluster) == {True}
+    cluster.scheduler.run_for(2 * 450)
+    assert list_deferrals(cluster, 1) == {False}
+
+
 def test_a_small_fleet_returns_to_the_default_threshold_with_the_setting(monkeypatch):
     monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.5)
     cluster = AlarmCluster()

@@ -97,7 +97,12 @@ class HeldVersion:
         staged_number = max(self.staged_number, update.stage.release_number if update.stage else 0)
         self._set_round(
             HeldRound(
-                update.log_index, update.certified, update.assignment_digest, update.cohorts, staged_number
+                update.log_index,
+                update.certified,
+                update.assignment_digest,
+                update.cohorts,
+                staged_number,
+                earlier_sleep_s=self.get_max_sleep_s(),
             )
         )
         self.write_row(ROUND_TABLE)
@@ -105,8 +110,12 @@ class HeldVersion:
         self._host.store.delete(LEVELS_TABLE, 0, version.number - RETAINED_VERSION_COUNT)
 
     def get_max_sleep_s(self) -> float:
-        cohorts = self.round.cohorts.values() if self.round is not None and self.round.cohorts else ()
-        return max((cohort.plan.max_sleep_s for cohort in cohorts), default=0.0)
+        """Return the time within which every sleep ends that this gateway has given."""
+        if self.round is None:
+            return 0.0
+        elapsed_s = self._host.duration_clock.get_time_s() - self._round_start_s
+        sleeps_s = [cohort.plan.max_sleep_s for cohort in self.round.cohorts.values()]
+        return max([0.0, self.round.earlier_sleep_s - elapsed_s, *sleeps_s])
 
     def build_cohort_position(self, open_voters: Iterable[int]) -> CohortPosition | None:
         if self.round is None or not self.round.cohorts or not self.round.certified.version.is_training:
@@ -135,6 +144,7 @@ class HeldVersion:
 
     def _set_round(self, held: HeldRound | None) -> None:
         self.round, self.key = held, RoundKey(0, b"", 0)
+        self._round_start_s = self._host.duration_clock.get_time_s()  # A restart only lengthens the wait.
         if held is not None:
             version = held.certified.version
             self.key = RoundKey(version.number + 1, compute_version_hash(version), version.epoch)

@@ -23,7 +23,8 @@ class HeldRound(msgspec.Struct, frozen=True):
     """The row of ROUND_TABLE: the latest version, and the log index at which the gateway learned of it.
 
     `cohorts` is by district. `staged_number` is that of ReleaseOffer. Only a restore of the cloud needs
-    those two, and a row without them is valid.
+    those two and `earlier_sleep_s`, and a row without them is valid. The sleeps of earlier plans end within
+    `earlier_sleep_s` from the row's write.
     """
 
     log_index: int
@@ -31,6 +32,7 @@ class HeldRound(msgspec.Struct, frozen=True):
     assignment_digest: bytes
     cohorts: dict[int, Cohort] = {}
     staged_number: int = 0
+    earlier_sleep_s: float = 0.0
 
 
 class _FirstRoundRow(msgspec.Struct, array_like=True, tag=52):

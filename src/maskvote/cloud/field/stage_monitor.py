@@ -19,7 +19,12 @@ from maskvote.cloud.field.tables import POLICY_PART, get_alarm_policy, get_calen
 from maskvote.cloud.reports.records import Record
 from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.rounds.proposer import Proposer
-from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import (
+    Change,
+    ClusterState,
+    build_version_change,
+    compute_longest_sleep_s,
+)
 from maskvote.cloud.state.release_state import Releases
 from maskvote.cloud.state.stages import count_stages, list_sampled_sensors, widen_stage
 from maskvote.field.stage_comparison import (
@@ -156,9 +161,11 @@ class StageMonitor:
         self._host.background.call_later(delay_s, self.run_check)
 
     def _has_lasted(self, sleep_count: int) -> bool:
-        staged = self._state.releases.staged
-        limit_s = sleep_count * self._state.cohort.plan.max_sleep_s
-        return staged is not None and self.timer.update_age_s(staged.entry_index, 0.0) >= limit_s
+        if (staged := self._state.releases.staged) is None:
+            return False
+        age_s = self.timer.update_age_s(staged.entry_index, 0.0)
+        start_s = self._host.schedule_clock.get_time_s() - age_s
+        return age_s >= sleep_count * compute_longest_sleep_s(self._state, start_s)
 
     def _update_sample(self) -> None:
         """Keep the counts of the sensors that stay, as when the stage widens or a sensor is revoked."""

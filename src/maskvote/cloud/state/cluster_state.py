@@ -362,6 +362,11 @@ def _compute_earlier_sleep_s(state: ClusterState, now_s: float) -> float:
     return max(0.0, (open_round.earlier_sleep_s or 0.0) - elapsed_s)
 
 
+def compute_longest_sleep_s(state: ClusterState, start_s: float) -> float:
+    """Return the time within which every sensor wakes, from `start_s` on the schedule clock."""
+    return max(state.cohort.plan.max_sleep_s, _compute_earlier_sleep_s(state, start_s))
+
+
 def _estimate_added_missed_share(
     state: ClusterState,
     learning: LearningState,
