@@ -95,7 +95,7 @@ About half of the sensors that were switched on then had no contact. Attackers c
 | About 4.8 h, the duty cycle's bound | Collisions are the limit, and 5.4 h is already marginal |
 | **5.4 h, as in 0.4.0** | A first schedule takes 2 h longer |
 
-**5.4 h is not enough for that pair either, which remains a known issue.** The plan omits the polls of the sensors that are already on, and those rise to half of the rate of first contacts. Seed 4001, one run each:
+**5.4 h is not enough for that pair either, and the plan [now gives it 6.5 h](bugs/first-contacts-ignore-polls.md).** It omitted the polls of the sensors that are already on, and those rise to half of the rate of first contacts. Seed 4001, one run each:
 
 | | Answers fall behind after | Sensors without a contact in round 1 | 99th percentile of the delay |
 |---|---|---|---|
@@ -103,5 +103,5 @@ About half of the sensors that were switched on then had no contact. Attackers c
 | One clip, 5.4 h | 3.5 h | 5.2% | Beyond round 1 |
 | One clip, 6.4 h (`FIRST_CONTACT_OCCUPANCY` 0.125) | Never | None | 46 s |
 
-The sensors with one clip missed no first wake in these runs. The default stays, since 6.4 h would cost every large fleet another hour, for two neighboring districts of that size in which no sensor is served early.
+The sensors with one clip missed no first wake in these runs.
 A shorter time needs sensors that back off further when many wakes fail, or an early fetch that may precede a report.

@@ -244,6 +244,16 @@ def test_the_expected_size_of_a_release_lowers_only_the_mean_radio_time():
     assert replace(after, radio_seconds_mean=before.radio_seconds_mean) == before
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="README.md#known-issues")
+@pytest.mark.parametrize("bits_per_second", [1900, 2400, 3500, 9600])
+@pytest.mark.parametrize(("district_size", "district_count"), [(1, 50), (3, 300), (40, 20), (500, 4)])
+@pytest.mark.parametrize("review_round_count", [0, 10])
+def test_the_default_plan_is_never_refused_for_its_period(
+    bits_per_second, district_size, district_count, review_round_count
+):
+    planner = create_planner([district_size] * district_count, bits_per_second=bits_per_second)
+    schedule = planner.choose_valid_schedule(None, None, None, review_round_count)
+    assert planner.estimate_cost(schedule).radio_seconds_worst_hour <= planner.radio.seconds_per_hour
+
+
 def test_the_default_plan_fits_tiny_districts_on_a_slow_radio():
     create_planner([2] * 400, bits_per_second=2000).choose_valid_schedule(None, None, None)

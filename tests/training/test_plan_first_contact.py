@@ -18,7 +18,6 @@ def test_the_first_contacts_fit_if_every_unlabelled_sensor_needs_a_challenge(dis
     assert duty_cycle <= planner.radio.sustained_duty_cycle
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_the_first_contacts_leave_room_for_the_earlier_sensors_polls():
     planner = create_planner([25_000] * 2, **UNLICENSED)
     estimate, airtimes = planner.estimate_cost(Schedule(30, 150, 10)), planner.airtimes

@@ -33,6 +33,9 @@ ADMISSION_OCCUPANCY = 0.4
 
 # First contacts are not scheduled by the gateway, and unslotted random access collapses above 18%.
 FIRST_CONTACT_OCCUPANCY = 0.15
+# The same together with the polls of the sensors that are already on, which have slots. Those polls leave
+# the first contacts at least the last share (journal/bugs/first-contacts-ignore-polls.md).
+STARTUP_OCCUPANCY, MIN_FIRST_CONTACT_OCCUPANCY = 0.198, 0.05
 
 DEFAULT_DUTY_CYCLE, MIN_DUTY_CYCLE, DUTY_CYCLE_WINDOW_S = 0.1, 0.001, 3600.0
 # A gateway can save its airtime for this long. The margin covers clock drift and the radio's queue.

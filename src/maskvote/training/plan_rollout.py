@@ -16,8 +16,11 @@ from maskvote.training.plan_broadcast import (
     select_window_interval_s,
 )
 from maskvote.training.plan_radio import (
+    FIRST_CONTACT_OCCUPANCY,
     MAX_POLL_INTERVAL_S,
     MIN_BROADCAST_SENSOR_COUNT,
+    MIN_FIRST_CONTACT_OCCUPANCY,
+    STARTUP_OCCUPANCY,
     Airtimes,
     RadioSettings,
     compute_spacings,
@@ -104,6 +107,19 @@ class RolloutPlanner:
         preferred_s = min(max(POLL_INTERVAL_PERIODS * round_period_s, light_s), POLL_INTERVAL_S)
         interval_s = self._radio.poll_interval_s or max(preferred_s, saturated_s / POLL_DUTY_SHARE)
         return min(max(interval_s, self.min_rollout_s), MAX_POLL_INTERVAL_S)
+
+    def compute_first_contact_s(self) -> float:
+        """Polls matter only at a gateway with so many sensors that their interval is the longest."""
+        radio, airtimes = self._radio, self._airtimes
+        poll_shares = self._polling_counts * airtimes.poll_s / radio.channel_count / MAX_POLL_INTERVAL_S
+        shares = np.clip(
+            STARTUP_OCCUPANCY - poll_shares, MIN_FIRST_CONTACT_OCCUPANCY, FIRST_CONTACT_OCCUPANCY
+        )
+        return max(
+            max(1, count)
+            * radio.compute_spacing_s(airtimes.first_contact_s, self._downlink.first_contact_s, share)
+            for count, share in set(zip(self._own_counts.tolist(), shares.tolist(), strict=True))
+        )
 
     def mark_broadcasting(self, round_period_s: float) -> NDArray[np.bool_]:
         """Return bool[G]: the gateways that broadcast a release to their own sensors, by default settings."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -240,7 +241,14 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
         round_period_s=period_s or parameters.round_period_s,
         cohort_size=cohort_size or parameters.cohort_size,
     )
-    planner.validate_schedule(get_schedule(parameters, fleet))
+    schedule = get_schedule(parameters, fleet)
+    if not (command.is_fitted or command.cohort_size) and state.next_parameters.radio is not None:
+        # A change of the fleet may have cut the cohort already, which is no reason to refuse this command.
+        previous = get_schedule(state.next_parameters, fleet)
+        carried_size = create_next_planner(state, state.next_parameters).fit_cohort_size(previous)
+        if carried_size < min(previous.cohort_size, planner.sensor_count):
+            schedule = replace(schedule, cohort_size=max(1, carried_size))
+    planner.validate_schedule(schedule)
     return (
         parts
         if parameters == state.next_parameters == state.parameters
