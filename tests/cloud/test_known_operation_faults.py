@@ -1,4 +1,4 @@
-"""Commands, rounds and radio limits with open bugs (README.md#known-issues)."""
+"""Commands, rounds and radio limits in rare cases. README.md#known-issues has the open ones."""
 
 import asyncio
 
@@ -12,7 +12,6 @@ from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands.apply import build_command_record
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
-from maskvote.errors import InputError
 from maskvote.gateway import node as gateway_node
 from maskvote.protocol.entries import CommandRecord
 from maskvote.provisioning.cluster import FIRST_OPERATOR
@@ -35,10 +34,11 @@ CONFIGURE_RECORD_0_3_0 = CommandRecord(
 )
 
 
-@known_issue
 def test_a_configure_command_of_0_3_0_can_be_repeated_with_its_id():
     request = commands.CommandRequest("configure-1", commands.Configure(false_alarms_per_1000=1.0))
     assert writes._is_same_command(CONFIGURE_RECORD_0_3_0, build_command_record(FIRST_OPERATOR, request))
+    request = replace(request, command=commands.Configure(false_alarms_per_1000=1.0, stages="never"))
+    assert not writes._is_same_command(CONFIGURE_RECORD_0_3_0, build_command_record(FIRST_OPERATOR, request))
 
 
 @known_issue
@@ -60,7 +60,6 @@ def test_a_silent_gateway_is_replaced_by_its_standby_in_a_pass_without_votes():
     assert (4, 0) in ring.requests
 
 
-@known_issue
 def test_status_keeps_a_restarted_gateways_airtime_or_calls_it_partial(monkeypatch):
     monkeypatch.setattr(gateway_node, "RADIO_REPORT_INTERVAL_S", 5.0)
     cluster = Cluster()
@@ -76,10 +75,7 @@ def test_status_keeps_a_restarted_gateways_airtime_or_calls_it_partial(monkeypat
     assert f"gateway-{index} transmitted most: {duty_cycles[index]:.2%}" in line or "partial" in line
 
 
-@pytest.mark.parametrize(
-    "has_revocation",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=InputError, reason=REASON))],
-)
+@pytest.mark.parametrize("has_revocation", [False, True])
 def test_configure_accepts_more_rounds_with_a_fitted_cohort_size(has_revocation):
     """The districts have the example fleet's sizes, and the channels limit the cohort size."""
     cluster, names = Cluster(5, 5), [f"new-{index}" for index in range(145)]
@@ -96,7 +92,6 @@ def test_configure_accepts_more_rounds_with_a_fitted_cohort_size(has_revocation)
     assert cluster.state.next_parameters.settings.round_count == 90
 
 
-@known_issue
 def test_a_replaced_rollback_keeps_its_accuracy():
     cluster, accuracies = AlarmCluster(), []
     for _ in range(2):

@@ -23,16 +23,17 @@ def test_a_sensor_of_0_3_0_that_makes_contact_is_not_silent():
     assert cluster.get_alarm(0) is None
 
 
-@known_issue
 def test_status_names_gateways_that_cannot_reach_their_partners():
     cluster = AlarmCluster()
     names = [gateway.name for gateway in cluster.gateways]
-    cluster.backhaul.block_links([(first, second) for first in names for second in names if first != second])
+    links = [(first, second) for first in names for second in names if first != second]
+    cluster.backhaul.block_links(links)
     cluster.scheduler.run_for(120)
     assert "gateway-0" in build_status(cluster.leader).reason
+    cluster.backhaul.unblock_links(links)
+    cluster.wait_for(lambda: "gateway-0" not in build_status(cluster.leader).reason)
 
 
-@known_issue
 def test_status_names_a_cloud_node_whose_certificate_has_expired(tmp_path, monkeypatch):
     with RunningCluster(tmp_path / "cluster") as cluster:
         with monkeypatch.context() as patch:

@@ -115,5 +115,7 @@ def format_status(status: "Status") -> str:
             f"gateway-{index} transmitted most: {radio.duty_cycles[index]:.2%} of the last hour; "
             f"the duty cycle is {100 * radio.gateway_duty_cycle:g}%"
         )
+        if count := radio.partial_gateway_count:
+            lines["Airtime"] += f"; partial, since the meters of {count:,} of the gateways lack part of it"
     lines["Seen by"] = status.node + ("" if status.is_caught_up else ", which has not caught up")
     return "\n".join(f"{label:<10}{text}" for label, text in lines.items())

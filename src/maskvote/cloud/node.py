@@ -79,6 +79,7 @@ class RoundStatus(msgspec.Struct, frozen=True):
     connected_clouds: list[int]
     radio_use: dict[int, messages.RadioUse]
     gateway_versions: dict[int, int]
+    unreachable_partners: dict[int, tuple[int, ...]]  # by gateway
 
 
 class CloudNode:
@@ -149,7 +150,9 @@ class CloudNode:
         self.revocations = RevocationPublisher(
             host, credentials, self.state, self._publisher.sessions, genesis_gateways
         )
-        identities = ChainMap(self._peers, {credentials.identity.name: credentials.identity})
+        self.identities = identities = ChainMap(
+            self._peers, {credentials.identity.name: credentials.identity}
+        )
         self.recoverer = Recoverer(
             host,
             config,
@@ -394,6 +397,7 @@ class CloudNode:
             [index for index in range(CLOUD_NODE_COUNT) if get_cloud_name(index) in self._peers],
             {index: state.radio_use for index, state in states.items()},
             {index: state.version_number for index, state in states.items()},
+            {index: state.unreachable_partners for index, state in states.items()},
         )
 
     def _deliver_copy_message(self, peer: str, closed_session_count: int, message: CopyMessage) -> None:

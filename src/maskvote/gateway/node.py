@@ -5,6 +5,7 @@ and votes only once a fresh quorum has answered its random nonce, and it has mer
 reachable partner. It witnesses the log meanwhile, or after a wipe once the leader has admitted it.
 """
 
+from collections.abc import Iterable
 from functools import partial
 from typing import Any
 
@@ -35,6 +36,7 @@ from maskvote.runtime.scrubbing import start_scrubbing
 CLOUD_NAMES = tuple(get_cloud_name(index) for index in range(CLOUD_NODE_COUNT))
 NONCE_SIZE_BYTES = 16
 RADIO_REPORT_INTERVAL_S = 300.0
+PARTNER_REPORT_DELAY_S = 60.0  # A partner that restarts is redialed sooner.
 MIN_CHECKPOINT_LEAD_S = 1.0  # A preparation closer to the deadline precedes a request.
 
 
@@ -60,6 +62,7 @@ class GatewayNode:
         self._nonce: bytes | None = host.get_random_bytes(NONCE_SIZE_BYTES)
         self._has_partner_timeout_passed = self._has_merge_timeout_passed = False
         self._peers: dict[str, Identity] = {}
+        self._unreachable_partners: frozenset[str] = frozenset()
         self._attestations = CloudKeyAttestations()
         self._uninformed_clouds: tuple[str, ...] = ()
         self._progress = ProgressNotifier(host)
@@ -96,6 +99,8 @@ class GatewayNode:
             self._send_cloud_records((identity.name,))
             self.intake.reports.handle_session_change(identity.name)
         self._districts.start_exchanges(identity.name, is_new_session=True)
+        if identity.name in self._unreachable_partners:
+            self._report_partners()
 
     def handle_disconnect(self, peer: str) -> None:
         self._peers.pop(peer, None)
@@ -103,6 +108,8 @@ class GatewayNode:
         self.intake.reports.handle_session_change(peer)
         self._districts.stop_exchanges(peer)
         self._check_catch_up()
+        if peer not in CLOUD_NAMES:
+            self.host.clock.call_later(PARTNER_REPORT_DELAY_S, partial(self._report_partners, {peer}))
 
     def handle_message(self, peer: str, message: Any) -> None:
         if peer not in CLOUD_NAMES:
@@ -302,6 +309,19 @@ class GatewayNode:
                 self._districts.start_exchanges(name)
             else:
                 self.host.transport.disconnect(name)
+        self._unreachable_partners &= (absent := self._list_absent_partners())
+        if absent:
+            self.host.clock.call_later(PARTNER_REPORT_DELAY_S, partial(self._report_partners, absent))
+
+    def _list_absent_partners(self) -> set[str]:
+        return {district.partner for district in self._districts if district.partner} - self._peers.keys()
+
+    def _report_partners(self, earlier_absent: Iterable[str] = ()) -> None:
+        """A partner counts as unreachable if it is absent now, and was so PARTNER_REPORT_DELAY_S ago."""
+        partners = self._unreachable_partners.union(earlier_absent) & self._list_absent_partners()
+        if partners != self._unreachable_partners:
+            self._unreachable_partners = partners
+            self._send_state(CLOUD_NAMES)
 
     def _send_cloud_records(self, clouds: tuple[str, ...]) -> None:
         assignment = self._held.assignment
@@ -369,6 +389,7 @@ class GatewayNode:
 
     def _send_state(self, clouds: tuple[str, ...], position: messages.CohortPosition | None = None) -> None:
         schedule = self.intake.schedule
+        partners = sorted(parse_node_name(name)[1] for name in self._unreachable_partners)
         state = messages.GatewayState(
             self._held.key.round_number - 1,
             b"" if self._needs_whole_assignment else self._held.assignment_digest,
@@ -382,5 +403,6 @@ class GatewayNode:
             review_keys=self._held.review.keys,
             staged_key=messages.get_release_key(self._held.staged_release),
             max_sleep_s=self._held.get_max_sleep_s(),
+            unreachable_partners=tuple(partners[: messages.MAX_REPORTED_PARTNERS]),
         )
         self.host.broadcast(clouds, state)

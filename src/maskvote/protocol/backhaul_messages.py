@@ -159,6 +159,9 @@ class SharedClipGroups(Message, frozen=True, tag=120):
     groups: list[SharedClips]
 
 
+MAX_REPORTED_PARTNERS = 16
+
+
 class GatewayState(Message, frozen=True, tag=50):
     """Sent to every cloud node. `nonce` is set until a fresh quorum has confirmed this boot's version.
 
@@ -166,7 +169,8 @@ class GatewayState(Message, frozen=True, tag=50):
     gateway's monotonic clock, which a new leader adopts; it is None until a leader has sent one in this boot.
     `leader` sent the last RoundUpdate, and has not resigned.
     Only a session's first state has `cohort_position`. `staged_key` is the `release_key` of a staged release.
-    `max_sleep_s` is that of the held cohort plan, or 0. A restored backup may have a shorter one.
+    The gateway's sleeps end within `max_sleep_s`, or it is 0. A restored backup may have a shorter limit.
+    `unreachable_partners` are gateway indexes.
     """
 
     version_number: int
@@ -181,6 +185,7 @@ class GatewayState(Message, frozen=True, tag=50):
     review_keys: ReviewKeys = ReviewKeys()
     staged_key: tuple[int, int] | None = None
     max_sleep_s: Annotated[float, msgspec.Meta(ge=0, le=86400)] = 0.0
+    unreachable_partners: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_REPORTED_PARTNERS)] = ()
 
 
 class ReleaseRequest(Message, frozen=True, tag=80):

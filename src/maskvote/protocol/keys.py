@@ -1,10 +1,11 @@
 """Node identities, the cloud's signing keys and the derivation of sensor keys."""
 
 import hmac
+import math
 import re
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Literal
 
@@ -48,12 +49,14 @@ class Identity:
     """The subject and raw public key of a TLS certificate. Each new key of a name has the next `generation`.
 
     A provisional certificate was issued before the command that enrolls its key, which may never commit.
+    `expiry_s` is in Unix time. Only the operator API and its clients refuse a certificate after it.
     """
 
     name: str
     generation: int
     public_key: bytes = b""
     is_provisional: bool = False
+    expiry_s: float = field(default=math.inf, compare=False)
 
     def build_subject(self) -> x509.Name:
         attributes = [
@@ -79,7 +82,8 @@ def read_identity(certificate: x509.Certificate) -> Identity:
     (name,) = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
     (generation,) = certificate.subject.get_attributes_for_oid(NameOID.SERIAL_NUMBER)
     is_provisional = _PROVISIONAL in certificate.subject
-    return Identity(str(name.value), int(generation.value), read_public_key(certificate), is_provisional)
+    public_key, expiry_s = read_public_key(certificate), certificate.not_valid_after_utc.timestamp()
+    return Identity(str(name.value), int(generation.value), public_key, is_provisional, expiry_s)
 
 
 def read_public_key(certificate: x509.Certificate) -> bytes:

@@ -47,6 +47,13 @@ _ADVICE_BY_PATTERN = {
         "Restart the unavailable nodes, or repair their network. A node with an empty disk catches up by "
         "itself; one that has lost its key needs `maskvote nodes replace`."
     ),
+    r"no link between the partners": (
+        "Their votes and reports have only one copy. Repair the network between them, or correct an address "
+        "with `maskvote nodes replace`."
+    ),
+    r"expired certificates": (
+        "Clients refuse those nodes. Run `maskvote renew BUNDLE --authority DIR` for each, and restart it."
+    ),
     r"districts without a gateway": "Give each such district a gateway with `maskvote districts assign`.",
     r"damaged log entries": "They are repaired from another cloud node if one has them. Check that disk.",
     r"cannot be processed": (

@@ -24,6 +24,7 @@ from maskvote.model.model_file import Model, predict_clips
 from maskvote.protocol.bitmaps import decode_bitmap, is_bit_set
 from maskvote.protocol.entries import EntryRecord, GateRecord
 from maskvote.protocol.keys import get_gateway_name
+from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 
 # Commands may follow the last round; the district figures of an older round would mislead.
@@ -78,6 +79,7 @@ async def list_versions(
     retained_numbers: set[int] = set()
     staged_numbers: set[int] = set()
     deployments: dict[int, EntryRecord] = {}
+    unjudged: dict[int, Release] = {}  # The gate has no figure for these, as for a rollback.
     verdicts: dict[int, GateRecord] = {}
     pending, successor = {job.version_number for job in state.release_jobs}, None
     unapproved = state.releases.unapproved
@@ -91,6 +93,8 @@ async def list_versions(
         if (version := record.version) is not None:
             deployment, verdict = deployments.pop(version.number, None), verdicts.pop(version.number, None)
             row = _describe_version(record, version, deployment, verdict)
+            if deployment and deployment.release and row.trusted_accuracy is None:
+                unjudged[row.version] = deployment.release
             if unapproved is None or unapproved.release.number != row.version:
                 outcome = STAGED_NOTE if row.version in staged_numbers else SUPERSEDED_NOTE
                 row = replace(row, note=row.note.replace(APPROVAL_NOTE, outcome))
@@ -116,9 +120,12 @@ async def list_versions(
         row = views.VersionRow(number, item.time_s, source, False, mask_hash)
         if number not in retained_numbers and is_selected(row):
             by_number[number] = row
-    deployed = None if state.release is None else by_number.get(state.release.number)
-    if deployed and deployed.trusted_accuracy is None and (release := await evaluate_deployed_release(state)):
-        by_number[deployed.version] = replace(deployed, trusted_accuracy=release.trusted_accuracy)
+    if state.release is not None:
+        unjudged[state.release.number] = state.release
+    for number, release in unjudged.items():
+        if number in by_number and by_number[number].trusted_accuracy is None:
+            accuracy = (await _evaluate_release(state, release)).trusted_accuracy
+            by_number[number] = replace(by_number[number], trusted_accuracy=accuracy)
     return [by_number[number] for number in sorted(by_number)[-limit:]]
 
 
@@ -183,16 +190,16 @@ def _describe_version(
 
 async def evaluate_deployed_release(state: ClusterState) -> views.DeployedRelease | None:
     """The gate's verdict does not suffice: a rollback has none, and the trusted clips can change."""
-    if (release := state.release) is None:
-        return None
-    model, trusted = Model(state.parameters.settings, release.publication, release.number), state.trusted
+    return None if state.release is None else await _evaluate_release(state, state.release)
 
-    def start_evaluation() -> asyncio.Task[views.DeployedRelease]:
-        return asyncio.create_task(asyncio.to_thread(_evaluate_model, model, release.number, trusted))
 
-    return await asyncio.shield(
-        state.compute_cached("release_evaluation", ["releases", "trusted"], start_evaluation)
-    )
+async def _evaluate_release(state: ClusterState, release: Release) -> views.DeployedRelease:
+    tasks: dict[int, asyncio.Task[views.DeployedRelease]]
+    tasks = state.compute_cached("release_evaluations", ["releases", "trusted"], dict)
+    if (number := release.number) not in tasks:
+        model = Model(state.parameters.settings, release.publication, number)
+        tasks[number] = asyncio.create_task(asyncio.to_thread(_evaluate_model, model, number, state.trusted))
+    return await asyncio.shield(tasks[number])
 
 
 def _evaluate_model(model: Model, number: int, trusted: LabelledClips) -> views.DeployedRelease:

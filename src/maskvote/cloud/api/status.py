@@ -13,7 +13,7 @@ from maskvote.cloud.reports.pending_reports import get_pending_reports
 from maskvote.cloud.state.operators import CloudRecord, CloudRegistry
 from maskvote.cloud.state.report_keys import list_missing_report_keys
 from maskvote.protocol.entries import decode_record
-from maskvote.protocol.keys import get_cloud_name, get_gateway_name, parse_node_name
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name, parse_node_name
 from maskvote.protocol.registry import NodeRecord, Topology, get_quorum_size
 from maskvote.protocol.report_backhaul import CopyState
 from maskvote.release.gate import count_missing_clips
@@ -35,6 +35,7 @@ def build_status(node: CloudNode) -> Status:
     clouds, gateways = _list_clouds(node, round_status), _list_gateways(node, round_status)
     absence = _describe_absence(node.state.topology, [*clouds, *gateways]) + _describe_damage(node)
     absence += _describe_missing_reports(node) + _describe_unusable_input(node)
+    absence += (link_faults := _describe_partner_links(round_status) + _describe_expired_certificates(node))
     keyless = _format_names(
         "gateways that lack sensor keys (run `sensors bundle`, or else `nodes replace`)",
         list(map(get_gateway_name, node.list_keyless_gateways())),
@@ -44,6 +45,8 @@ def build_status(node: CloudNode) -> Status:
     if (stall_reason := _find_stall_reason(node, round_status, gateways, absence + keyless)) is not None:
         health, reason = "stalled", stall_reason
         delayed_round = round_status.round_number if _is_round_open(node, round_status) else None
+    if link_faults not in reason:
+        reason += link_faults
     if keyless not in reason:  # It may be why the round is delayed.
         reason += keyless
     if log.is_caught_up and list_missing_report_keys(node.state):
@@ -122,6 +125,25 @@ def _describe_absence(topology: Topology, rows: list[NodeRow]) -> str:
         + _format_names("connected and catching up", [row.node for row in rows if row.state == "catching_up"])
         + _format_names("districts without a gateway", unserved)
     )
+
+
+def _describe_partner_links(status: RoundStatus) -> str:
+    """Omit the links of a gateway that is unavailable, which the reason names already."""
+    ready = set(status.ready_gateways)
+    links = {
+        (min(gateway, partner), max(gateway, partner))
+        for gateway in ready
+        for partner in ready.intersection(status.unreachable_partners[gateway])
+    }
+    pairs = [" and ".join(map(get_gateway_name, link)) for link in sorted(links)]
+    return _format_names("no link between the partners", pairs)
+
+
+def _describe_expired_certificates(node: CloudNode) -> str:
+    """Clients refuse such a node, so they learn of it from its peers. A gateway's expiry has no effect."""
+    identities = filter(None, map(node.identities.get, map(get_cloud_name, range(CLOUD_NODE_COUNT))))
+    now_s = node.reports.clock.get_time_s()
+    return _format_names("expired certificates", [item.name for item in identities if item.expiry_s < now_s])
 
 
 def _describe_damage(node: CloudNode) -> str:

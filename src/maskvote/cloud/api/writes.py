@@ -219,7 +219,9 @@ def _require_release_verdict(node: CloudNode) -> None:
 def _is_same_command(first: CommandRecord, second: CommandRecord) -> bool:
     """A retry may give another reason. Other arguments would be reported as applied, and not be."""
     # The arguments identify a node's enrollment, whose retry carries the key set of that later time.
-    if first.digest and not (first.action == "enroll_node" and first.arguments.get("public_key")):
+    is_enrollment = first.action == "enroll_node" and first.arguments.get("public_key")
+    # They also have all of `configure`, whose digest changes with each option that a release adds.
+    if first.digest and not (is_enrollment or first.action == "configure"):
         return first.digest == second.digest
     no_reason = {"reason": ""}
     return first.action == second.action and first.arguments | no_reason == second.arguments | no_reason
