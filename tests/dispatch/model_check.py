@@ -70,8 +70,6 @@ class Recorder:
     letter: str
     unsent: list[tuple[int, str]]
     first_batches: list[int] = field(default_factory=list)
-    # A rollout has ended since its last night. A further release may or may not revise that rollout's nights.
-    has_rollout_nights: bool = False
 
 
 def create_batch(letter, night_number, clips_h):
@@ -145,7 +143,7 @@ class ModelCheck:
             script.batches.append(last_batch)
         self.send_batches(sensor, first_number)
         self.model.sensors[sensor].report_nights(nights)
-        recorder.unsent, recorder.has_rollout_nights = [], False
+        recorder.unsent = []
 
     def send_batches(self, sensor, first_number):
         """Either gateway, or both, may get the report, which may repeat earlier batches."""
@@ -162,8 +160,6 @@ class ModelCheck:
     def run_rescore(self):
         sensor = self.random.randrange(2)
         if self.model.sensors[sensor].is_revoked or self.recorders[sensor].unsent:
-            return "skipped"
-        if self.recorders[sensor].has_rollout_nights:
             return "skipped"
         letters = "".join(self.random.choices("LLQQN", k=self.random.choice((3, 4))))
         self.rescore_nights(sensor, letters)
@@ -192,8 +188,6 @@ class ModelCheck:
 
     def run_threshold(self):
         """A derived rule ends a rollout."""
-        for recorder, model in zip(self.recorders, self.model.sensors, strict=True):
-            recorder.has_rollout_nights |= model.rollout_threshold is not None
         self.cluster.set_threshold(threshold := self.random.choice(THRESHOLDS))
         self.model.set_threshold(threshold)
         return threshold

@@ -8,7 +8,7 @@ from tests.dispatch.model_mutations import MUTATIONS
 # The first seed on which each mutation differs. After a change of the operations, --mutation finds it.
 DETECTING_SEEDS = {
     "local_cursors": 6,
-    "start_rule_after_reinstatement": 17,
+    "start_rule_after_reinstatement": 18,
     "loud_above_zero": 31,
     "one_alarm_per_sensor": 1,
     "ignored_revisions": 3,

@@ -5,11 +5,13 @@ from datetime import date, datetime
 import pytest
 
 from maskvote.cloud.field import update_scheduler
+from maskvote.cloud.reports import records
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import DAY_S, HOUR_S, NIGHT_END_HOUR, load_calendar, parse_time_zone
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import BatchSource
+from maskvote.protocol.sensor_messages import FetchRequest
 from tests.field.alarm_harness import MIDNIGHT_S, AlarmCluster, create_batch, get_time_s
 from tests.reports.report_harness import restart_machines
 
@@ -234,3 +236,34 @@ def test_an_alarm_and_the_evaluation_have_the_reported_figures():
     assert (alarm.score, alarm.start_s) == (3, get_time_s(-3))
     fleet = cluster.evaluate_fleet()
     assert (fleet.release_share, fleet.clip_count, fleet.leak_recall, fleet.alarm_rate) == (100, 8, 80, 25)
+
+
+@pytest.mark.parametrize("clip_count", [1, 2])
+def test_an_alarm_counts_its_nights_beyond_the_retained_ones(monkeypatch, clip_count):
+    """Each clip is a batch. The quiet nights before the alarm, and the night without clips, do not count."""
+    monkeypatch.setattr(records, "RETAINED_DAY_COUNT", 8)  # in place of 91
+    cluster = AlarmCluster()
+    for day, letter in enumerate("QQLLL LLLLLLLLLL"):
+        cluster.set_time(day)
+        hours = (-1, 2)[:clip_count] if letter != " " else ()
+        cluster.report_batches(0, [create_batch(letter, get_time_s(day, hour)) for hour in hours])
+    cluster.clouds[0].restore_disk({})
+    cluster.clouds[0].boot()
+    cluster.scheduler.run_for(30)
+    assert len(cluster.leader.dispatch.records.read_nights(0).nights) == 8
+    assert [cluster.get_alarm(cloud=index).night_count for index in range(3)] == [13] * 3
+
+
+@pytest.mark.parametrize("has_labels", [False, True])
+def test_the_silence_of_a_sensor_of_0_3_0_names_its_cause_until_its_upgrade(has_labels):
+    """Such a sensor sends no report, so it can raise no leak alarm."""
+    cluster = AlarmCluster()
+    if has_labels:
+        cluster.import_labels((0, -9, 0, 1))
+    for day in range(1, 6):
+        cluster.set_time(day)
+        cluster.get_relay(0).handle_fetch(0, FetchRequest(0))
+        cluster.scheduler.run_for(12)
+    assert "before 0.4.0" in cluster.get_alarm().note
+    cluster.report_nights(0, "Q", 5)
+    assert cluster.get_alarm() is None

@@ -5,7 +5,6 @@ import pytest
 from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.dispatch.groups import MAX_NEIGHBOR_COUNT
 from maskvote.cloud.dispatch.targets import MAX_CLOSED_GROUP_RADII
-from maskvote.cloud.reports import records
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
@@ -109,13 +108,3 @@ def test_evaluate_omits_the_nights_that_the_models_own_scores_have_labelled():
 def test_plain_files_give_the_right_alarms_under_clock_faults(tmp_path, monkeypatch, seed):
     result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", False)
     assert not result["wrong_lists"], result["states"]
-
-
-@known_issue
-def test_an_alarm_counts_its_nights_beyond_the_retained_ones(monkeypatch):
-    monkeypatch.setattr(records, "RETAINED_DAY_COUNT", 8)  # in place of 91
-    cluster = AlarmCluster()
-    for day in range(12):
-        cluster.set_time(day)
-        cluster.report_nights(0, "L", day)
-    assert cluster.get_alarm().night_count == 12

@@ -11,7 +11,8 @@ from maskvote.cloud.state import commands
 from maskvote.field import background, operating_point
 from maskvote.field.nights import THRESHOLD_BIN, AlarmRule, shift_rule
 from maskvote.model.clips import LabelledClips, encode_clips
-from tests.field.alarm_harness import AlarmCluster
+from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
+from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.reports.report_harness import restart_machines
 
 LIMIT_BIN = THRESHOLD_BIN + 15  # between the harness's faint and loud nights
@@ -141,3 +142,40 @@ def test_mistaken_trusted_clips_start_no_alarm_with_the_deployed_release(monkeyp
     cluster.scheduler.run_for(20)
     assert [cluster.list_history(sensor) for sensor in range(3)] == [[]] * 3
     assert list_thresholds(cluster.take_snapshot().policy).tolist() == expected.tolist()
+
+
+@pytest.mark.parametrize("fault", ["none", "restart", "empty disk"])
+def test_a_later_release_raises_no_alarm_from_the_nights_of_a_finished_rollout(fault):
+    with patch_cloud_nodes():
+        cluster = ModelCluster((0, 1000))
+        cluster.add_night(0, "QQ")
+        cluster.start_rollout()
+        for day in range(1, 5):
+            cluster.add_night(day, "QQ")
+        cluster.set_threshold(0)
+        cluster.wait_until_settled()
+        if fault == "restart":
+            cluster.restart_servers()
+            cluster.wait_until_settled()
+        elif fault == "empty disk":
+            cluster.stop_cloud(0, "empty")
+            cluster.end_fault()
+        cluster.deploy_release()
+        cluster.rescore_nights(0, "LLLQ")
+        cluster.rescore_nights(1, "QLLL")
+        cluster.wait_until_settled()
+        assert (list_histories(cluster, 0), list_histories(cluster, 1)) == ([[]] * 3, [["1 leak"]] * 3)
+
+
+def test_the_end_of_a_rollout_keeps_the_cursor_before_withheld_batches():
+    with patch_cloud_nodes():
+        cluster = ModelCluster((0, 1000))
+        cluster.report_nights(0, "Q", -6)
+        cluster.start_rollout()
+        nights = enumerate("LLLQQQ", -5)
+        cluster.scripts[0].batches += [create_batch(letter, get_time_s(day)) for day, letter in nights]
+        cluster.run_fetch(0, 4)
+        cluster.set_threshold(0)
+        cluster.wait_until_settled()
+        cluster.run_fetch(0, 1)
+        assert [event for event in cluster.list_history() if event[0] != "s"] == ["1 leak", "1 clear"]

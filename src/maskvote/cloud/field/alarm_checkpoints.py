@@ -8,6 +8,7 @@ one. The table is replicated and backed up like the events.
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from maskvote.cloud.field.alarm_events import AlarmEvent
 from maskvote.cloud.reports.service import ReportService
@@ -61,17 +62,23 @@ class AlarmCheckpoints:
             changed[offset] = added
             self._table.replace_row(key, chunk.tobytes(), changed.tobytes())
 
+    def add_checkpoints(self, sensors: NDArray[np.intp], summaries: Rows, latest_events: Rows) -> None:
+        """Add the `evaluated_night` of `sensors`, with one write per chunk. The rows are by sensor."""
+        keys, offsets = np.divmod(sensors, SENSORS_PER_KEY)
+        keys, indexes = np.unique(keys, return_inverse=True)
+        chunks = np.zeros((len(keys), SENSORS_PER_KEY), CHECKPOINT_ROW)
+        chunks["night"][indexes, offsets] = summaries["evaluated_night"][sensors]
+        has_events = sensors < len(latest_events)
+        for name in ("number", "step"):
+            values = latest_events[name][sensors[has_events]].clip(max=MAX_FIELD_VALUE)
+            chunks[name][indexes[has_events], offsets[has_events]] = values
+        for key, chunk in zip(keys.tolist(), chunks, strict=True):
+            self._table.merge_row(key, chunk.tobytes())
+
     def migrate_cursors(self, summaries: Rows, latest_events: Rows) -> None:
         """Fill an empty table from the `evaluated_night` of `summaries`, which 0.4.0 kept on each node."""
-        if not summaries["evaluated_night"].any() or scan_intact_rows(self._host.store, CHECKPOINT_TABLE)[0]:
-            return
-        rows = np.zeros(self._table.get_key_count(len(summaries)) * SENSORS_PER_KEY, CHECKPOINT_ROW)
-        rows["night"][: len(summaries)], events = summaries["evaluated_night"], latest_events[: len(rows)]
-        for name in ("number", "step"):
-            rows[name][: len(events)] = events[name].clip(max=MAX_FIELD_VALUE)
-        chunks = rows.reshape(-1, SENSORS_PER_KEY)
-        for key in np.flatnonzero(chunks["night"].any(axis=1)).tolist():
-            self._table.merge_row(key, chunks[key].tobytes())
+        if summaries["evaluated_night"].any() and not scan_intact_rows(self._host.store, CHECKPOINT_TABLE)[0]:
+            self.add_checkpoints(np.flatnonzero(summaries["evaluated_night"]), summaries, latest_events)
 
     def _read_chunk(self, key: int) -> Rows:
         return np.frombuffer(self._table.get_row(key) or _EMPTY_CHUNK, CHECKPOINT_ROW)

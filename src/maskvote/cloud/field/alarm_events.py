@@ -30,6 +30,7 @@ class Cause(IntEnum):
     NO_RECORDINGS = 4
     NO_SCORES = 5
     REPORTS_RESUMED = 6
+    NO_REPORTS = 7  # ever, as from a sensor of release 0.3.0
 
 
 class AlarmEvent(NamedTuple):

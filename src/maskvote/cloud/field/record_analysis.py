@@ -9,7 +9,7 @@ import numpy as np
 from maskvote.cloud.field import batch_labels, sensor_nights
 from maskvote.cloud.field.sensor_nights import DatedJournal, SensorNights
 from maskvote.cloud.reports.records import Record
-from maskvote.field.night_calendar import DAY_S, load_calendar
+from maskvote.field.night_calendar import DAY_S, NightCalendar, load_calendar
 from maskvote.field.nights import MAX_NIGHT_AGE, Night
 from maskvote.protocol.field_messages import LABEL_ROW
 from maskvote.protocol.label_pages import LabelPage, compute_batch_checksum
@@ -20,7 +20,8 @@ EVALUATION_WINDOW_S = 90 * DAY_S
 class AnalysisInputs(msgspec.Struct, frozen=True, gc=False):
     """`label_rows` are packed LABEL_ROWs. With `has_pages`, the sensor has labels, or has had some.
 
-    The last two fields are those of a TrainingEnd, whose module would triple a worker's start-up time.
+    The `training` fields are those of a TrainingEnd, whose module would triple a worker's start-up time.
+    With `has_old_alarm`, the sensor's open alarm may have begun before its retained nights.
     """
 
     record: bytes
@@ -30,6 +31,7 @@ class AnalysisInputs(msgspec.Struct, frozen=True, gc=False):
     time_zone: str
     training_entry: int
     training_end_s: float
+    has_old_alarm: bool
 
 
 class UnsignedPages(msgspec.Struct, frozen=True, gc=False):
@@ -44,6 +46,7 @@ class Analysis(msgspec.Struct, frozen=True, gc=False):
     """`release`, `lacks_scores` and `evaluation` are those of a SUMMARY_ROW. `pages` needs a journal.
 
     `gap_nights` precede batches that one gateway has withheld, and the other may still deliver.
+    `expired_nights` are those that `nights` no longer has, and are listed only with `has_old_alarm`.
     The first evaluated batch expires at the time in `expiries_s`, if any.
     """
 
@@ -52,6 +55,7 @@ class Analysis(msgspec.Struct, frozen=True, gc=False):
     lacks_scores: bool
     batch_count: int
     gap_nights: list[int]
+    expired_nights: list[int]
     pages: UnsignedPages | None
     evaluation: list[int]
     expiries_s: list[int]
@@ -59,7 +63,9 @@ class Analysis(msgspec.Struct, frozen=True, gc=False):
 
 def analyze_record(inputs: AnalysisInputs, now_s: int) -> Analysis:
     calendar, rows = load_calendar(inputs.time_zone), np.frombuffer(inputs.label_rows, LABEL_ROW)
-    stored_journals = Record(inputs.record).list_journals(includes_archive=inputs.has_pages)
+    stored_journals = Record(inputs.record).list_journals(
+        includes_archive=inputs.has_pages or inputs.has_old_alarm
+    )
     journals = [sensor_nights.date_journal(journal, calendar, now_s) for journal in stored_journals]
     batches = [stored for journal in stored_journals for stored in journal.batches]
     releases = [night.release for night in inputs.migrated_nights] + [stored.release for stored in batches]
@@ -80,8 +86,12 @@ def analyze_record(inputs: AnalysisInputs, now_s: int) -> Analysis:
         labelled = batch_labels.select_evaluated_batches(
             rows, recent, inputs.training_entry, inputs.training_end_s
         )
+    nights = sensor_nights.build_nights(journals, inputs.migrated_nights, calendar, now_s)
     return Analysis(
-        nights=sensor_nights.build_nights(journals, inputs.migrated_nights, calendar, now_s),
+        nights=nights,
+        expired_nights=_list_expired_nights(journals, nights.nights, calendar)
+        if inputs.has_old_alarm
+        else [],
         release=release,
         lacks_scores=bool(batches) and not batches[-1].batch.score_bin,
         batch_count=len(batches),
@@ -101,6 +111,18 @@ def analyze_records(inputs: Sequence[AnalysisInputs], now_s: int) -> list[Analys
         except Exception:
             analyses.append(None)
     return analyses
+
+
+def _list_expired_nights(
+    journals: list[DatedJournal], nights: list[Night], calendar: NightCalendar
+) -> list[int]:
+    """Return the nights of the archived batches that are no longer retained, and that `nights` lack."""
+    numbers = set[int]()
+    for journal in journals:
+        retained = {stored.number for stored, _ in journal.batches}
+        expired = (times for number, times in journal.archive.items() if number not in retained)
+        numbers.update(calendar.get_night((t.earliest_s + t.latest_s - t.span_s) // 2) for t in expired)
+    return sorted(numbers - {night.number for night in nights})
 
 
 def _list_gap_nights(journals: list[DatedJournal], now_s: int) -> list[int]:

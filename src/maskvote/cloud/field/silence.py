@@ -35,6 +35,7 @@ def compute_silence(
     contact_deadlines_s = np.where(contacts_s > 0, contacts_s, enrollments_s) + CONTACT_TIMEOUT_S
     is_unreachable = contact_deadlines_s <= now_s
     causes = np.where(summaries["lacks_scores"], Cause.NO_SCORES, Cause.NO_RECORDINGS)
+    causes[summaries["lacks_reports"] | (summaries["settings_id"] == 0)] = Cause.NO_REPORTS
     return Silence(
         np.minimum(contact_deadlines_s, scores_s + SCORE_TIMEOUT_S),
         np.where(is_unreachable, contacts_s, scores_s),

@@ -40,6 +40,7 @@ SUMMARY_ROW = np.dtype(
         ("is_suspect", "?"),  # It has an alarm, or one of its latest nights is not quiet.
         ("lacks_scores", "?"),  # for its latest batch
         ("is_rule_provisional", "?"),  # that of `rule_bin`
+        ("lacks_reports", "?"),  # Any nights are migrated ones. It is not set while `settings_id` is 0.
     ],
     align=True,
 )

@@ -1,26 +1,11 @@
-"""Faults that `status` omits, and a silence that is none (README.md#known-issues)."""
+"""Faults that only `status` shows."""
 
 import datetime
 
-import pytest
-
 from maskvote.cloud.api.status import build_status
-from maskvote.protocol.sensor_messages import FetchRequest
 from maskvote.provisioning import authority
 from tests.field.alarm_harness import AlarmCluster
 from tests.provisioning.running_cluster import RunningCluster, run_cli, wait_until
-
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-
-
-@known_issue
-def test_a_sensor_of_0_3_0_that_makes_contact_is_not_silent():
-    cluster = AlarmCluster()
-    for day in range(1, 6):
-        cluster.set_time(day)
-        cluster.get_relay(0).handle_fetch(0, FetchRequest(0))  # Such a sensor sends no report.
-        cluster.scheduler.run_for(12)
-    assert cluster.get_alarm(0) is None
 
 
 def test_status_names_gateways_that_cannot_reach_their_partners():
