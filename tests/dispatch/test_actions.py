@@ -204,7 +204,6 @@ def test_a_refused_command_changes_nothing():
         (["0-1r5"], {}, "no alarm or group"),
         (["0-x"], {}, "neither an alarm's ID"),
         (["99-1"], {}, "not in the registry"),
-        (["0-g1"], {}, "spans 1140 m, expected at most 1000"),
         (["0-1"], {"repaired": format_day(1)}, "expected a time from 2002 to now"),
         (["0-1"], {"repaired": format_day(-3)}, "is not later"),
         (["0-1"], {"repaired": "3/2/2031"}, "expected 2031-03-02"),
@@ -215,6 +214,15 @@ def test_a_refused_command_changes_nothing():
     with pytest.raises(InputError, match="is not closed"):
         cluster.run_action(commands.ReopenAlarms, "0-1")
     assert not cluster.leader.dispatch.take_snapshot().actions.data and cluster.list_ranges() == []
+
+
+def test_closing_a_group_of_a_chain_labels_no_alarm_beyond_five_radii():
+    cluster = DispatchCluster(range(0, 1200, 190))
+    for sensor in range(7):
+        cluster.report_nights(sensor, "LLL")
+    cluster.close_alarms("0-g1")
+    assert cluster.list_cells("group_id") == ["6-1 6-g1"]
+    assert [bool(cluster.list_ranges(sensor)) for sensor in range(7)] == [True] * 6 + [False]
 
 
 def test_a_silence_is_closed_without_a_label(cluster):

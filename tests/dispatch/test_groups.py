@@ -1,15 +1,18 @@
 """Groups, against a naive search and on a cluster."""
 
 import math
+import random
+from itertools import combinations
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from maskvote.cloud.dispatch.actions import ActionTable
 from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT
-from maskvote.cloud.dispatch.groups import MAX_NEIGHBOR_COUNT, find_groups
+from maskvote.cloud.dispatch.groups import MAX_COINCIDENT_COUNT, MAX_GROUP_RADII, find_groups
 from maskvote.cloud.dispatch.snapshot import AlarmSpans
 from maskvote.cloud.state.commands import SiteColumns
 from maskvote.cloud.state.sites import ROWS_PART, SiteTable
@@ -51,8 +54,57 @@ def test_groups_equal_a_naive_search(alarms):
 
 
 def test_a_placeholder_position_forms_no_group_and_affects_no_other():
-    alarms = [(0, 0, 0, 9)] * (MAX_NEIGHBOR_COUNT + 1) + [(900, 0, 0, 9), (990, 0, 1, 9)]
-    assert compute_groups(alarms, [0, 1, -2, -1]) == [0, 1, *[MAX_NEIGHBOR_COUNT + 1] * 2]
+    alarms = [(0, 0, 0, 9)] * (MAX_COINCIDENT_COUNT + 1) + [(900, 0, 0, 9), (990, 0, 1, 9)]
+    assert compute_groups(alarms, [0, 1, -2, -1]) == [0, 1, *[MAX_COINCIDENT_COUNT + 1] * 2]
+
+
+def test_a_chain_of_alarms_forms_no_group_that_is_too_wide_to_close():
+    """The alarms are 150 m apart in a line, and the group radius is 200 m."""
+    alarms = [(150 * index, 0, 0, 9) for index in range(20)]
+    assert compute_groups(alarms, list(range(20))) == [0] * 7 + [7] * 7 + [14] * 6
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_groups_in_rain_are_compact_and_maximal_and_no_later_alarm_splits_one(seed):
+    rng, limit_m = random.Random(seed), 200 * MAX_GROUP_RADII
+    alarms = [(rng.uniform(0, 2000), rng.uniform(0, 2000), time_s, 999) for time_s in range(250)]
+    groups, earlier = compute_groups(alarms, list(range(250))), compute_groups(alarms[:180], list(range(180)))
+    assert groups[:180] == [groups[first] for first in earlier]
+    assert [compute_groups(alarms, [index])[0] for index in range(0, 250, 25)] == groups[::25]
+
+    def compute_extent_m(*firsts):
+        points = [alarm[:2] for alarm, first in zip(alarms, groups, strict=True) if first in firsts]
+        return max(math.dist(point, other) for point in points for other in points)
+
+    pairs = (pair for pair in combinations(range(250), 2) if math.dist(*(alarms[i][:2] for i in pair)) < 199)
+    adjacent = {frozenset(groups[index] for index in pair) for pair in pairs}
+    assert any(len(firsts) == 2 for firsts in adjacent)
+    # The tolerance of 1 m covers the earth's curvature.
+    assert all(compute_extent_m(first) < limit_m + 1 for first in set(groups))
+    assert all(compute_extent_m(*firsts) > limit_m - 1 for firsts in adjacent if len(firsts) == 2)
+
+
+@pytest.mark.parametrize("alarm_count", [1025, 20_000])
+def test_adjacent_alarms_share_a_group_although_they_have_very_many_neighbors(alarm_count):
+    """Each alarm has its own position, on a grid of 128 m."""
+    width = math.isqrt(alarm_count)
+    alarms = [(128 * (i // width) / width, 128 * (i % width) / width, 0, 9) for i in range(alarm_count)]
+    assert compute_groups(alarms, [0, 1, -1]) == [0, 0, 0]
+
+
+def test_past_alarms_do_not_stop_neighbors_from_forming_groups():
+    alarms = [(100 * (index % 2), 0, 10 * (index // 2), 5) for index in range(2 * MAX_COINCIDENT_COUNT + 4)]
+    assert compute_groups(alarms, [0, 1, -2, -1]) == [0, 0, len(alarms) - 2, len(alarms) - 2]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_crowded_alarms_form_the_groups_of_a_naive_search(seed):
+    """Three bursts, of which each has about 100 simultaneous alarms within 20 m."""
+    rng = random.Random(seed)
+    times_s = [100 * rng.randrange(3) + rng.randrange(20) for _ in range(400)]
+    alarms = [(rng.uniform(0, 20), rng.uniform(0, 20), time_s, rng.randrange(10, 50)) for time_s in times_s]
+    targets = list(range(0, 400, 40))
+    assert compute_groups(alarms, targets) == [find_first_alarm(alarms, index) for index in targets]
 
 
 def test_a_group_keeps_its_id_on_every_node_while_alarms_join_and_end():

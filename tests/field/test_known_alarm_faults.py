@@ -3,14 +3,11 @@
 import pytest
 
 from maskvote.cloud.api.field_reads import FieldReader
-from maskvote.cloud.dispatch.groups import MAX_NEIGHBOR_COUNT
-from maskvote.cloud.dispatch.targets import MAX_CLOSED_GROUP_RADII
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.gateway import report_queue
 from tests.dispatch.dispatch_harness import DispatchCluster, format_day
-from tests.dispatch.test_groups import compute_groups
 from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.field.random_histories import check_history
 from tests.field.recording_sensor import RecordingSensor
@@ -71,22 +68,6 @@ def test_an_alarm_that_is_derived_again_after_a_restore_accepts_its_earlier_id()
     cluster.restore_after_disk_loss(backup)
     cluster.wait_for(cluster.get_alarm)
     cluster.run_action(commands.AcknowledgeAlarms, alarm_id.removeprefix(cluster.prefix))
-
-
-@known_issue
-def test_a_chain_of_alarms_forms_no_group_that_is_too_wide_to_close():
-    """The alarms are 150 m apart in a line, and the group radius is 200 m."""
-    alarms = [(150 * index, 0, 0, 9) for index in range(20)]
-    groups = compute_groups(alarms, list(range(len(alarms))))
-    assert 150 * (max(map(groups.count, groups)) - 1) <= 200 * MAX_CLOSED_GROUP_RADII
-
-
-@known_issue
-def test_adjacent_alarms_share_a_group_although_they_have_very_many_neighbors():
-    """Each alarm has its own position, on a grid with a spacing of 4 m."""
-    alarms = [(4 * (index // 32), 4 * (index % 32), 0, 9) for index in range(MAX_NEIGHBOR_COUNT + 1)]
-    first_group, second_group = compute_groups(alarms, [0, 1])
-    assert first_group == second_group
 
 
 @known_issue

@@ -1,9 +1,13 @@
 """Groups the alarms that probably hear one leak (journal/dispatch.md).
 
 Two sensors' alarms are linked if they are within a radius, and both were open and unclosed at the same time.
-A group is a connected component, named after its first alarm. Ended alarms keep their links, so no group
-splits or gets another name when one ends. It is a pure function of replicated data, so all cloud nodes agree.
+In the order of their starts, each alarm joins the groups that it is linked to, up to a limit on their extent.
+A group is named after its first alarm. Ended alarms keep their links, so no group splits or gets another name
+when one starts or ends. It is a pure function of replicated data, so all cloud nodes agree.
 """
+
+import math
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,14 +16,31 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
 from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, SILENCE_BIT, Keys, find_keys, take_values
+from maskvote.cloud.dispatch.group_extent import join_within_extent
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.protocol.field_messages import MAX_TIME_S
 
 EARTH_RADIUS_M = 6_371_009
-# An alarm with more neighbors has no link, since the pairs grow quadratically. Its position is a placeholder.
-MAX_NEIGHBOR_COUNT = 1024
+# A wider group would be a chain of several leaks, or rain. One crew's outcome must not label all of it.
+MAX_GROUP_RADII = 5
+# A position that more simultaneous alarms share is a placeholder, and they have no link.
+MAX_COINCIDENT_COUNT, POSITION_RESOLUTION_M = 1024, 0.1
+# The pairs grow quadratically, so only this many simultaneous alarms of a cell search for their links.
+MAX_CELL_ALARM_COUNT = 32
 
 Indexes = NDArray[np.intp]
+
+
+class _Alarms(NamedTuple):
+    """In the order of `opened_s`, which is at most `ended_s`."""
+
+    sensors: NDArray[np.int64]
+    points_m: NDArray[np.float64]
+    opened_s: NDArray[np.uint32]
+    ended_s: NDArray[np.uint32]
+
+    def take_rows(self, indexes: Indexes) -> "_Alarms":
+        return _Alarms._make(column[indexes] for column in self)
 
 
 def find_stop_times_s(snapshot: DispatchSnapshot, keys: Keys) -> NDArray[np.uint32]:
@@ -50,17 +71,18 @@ def find_first_alarms(snapshot: DispatchSnapshot, targets: Indexes, radius_m: fl
     located = np.flatnonzero(~np.isnan(points_m[:, 0]) & (spans.keys & SILENCE_BIT == 0))
     if not len(located) or radius_m <= 0:
         return first_indexes
-    keys, opened_s, ended_s = spans.keys[located], spans.opened_s[located], stops_s[located]
-    frontier = np.flatnonzero(np.isin(located, targets))
-    links = _find_links(points_m[located], opened_s, np.maximum(opened_s, ended_s), frontier, radius_m)
-    # One late report can end an alarm and start its sensor's next one, within the same second.
-    links = links[:, np.not_equal(*(keys[links] >> SENSOR_SHIFT))]
-    graph = coo_array((np.ones(links.shape[1], np.bool_), tuple(links)), shape=(len(located),) * 2)
-    _, components = connected_components(graph, directed=False)
-    order = np.argsort(opened_s, kind="stable")
-    _, first_positions = np.unique(components[order], return_index=True)
-    first_indexes[located] = located[order[first_positions]][components]
-    return first_indexes
+    ends_s = np.maximum(spans.opened_s, stops_s)
+    alarms = _Alarms(spans.keys >> SENSOR_SHIFT, points_m, spans.opened_s, ends_s)
+    located = located[np.argsort(spans.opened_s[located], kind="stable")]
+    located = np.delete(located, _find_placeholders(alarms.take_rows(located)))
+    hosts = located[_find_hosts(alarms.take_rows(located), radius_m)]
+    first_indexes[located], searched = hosts, located[hosts == located]
+    frontier = np.flatnonzero(np.isin(searched, first_indexes[targets[targets >= 0]]))
+    if len(frontier):
+        alarms = alarms.take_rows(searched)
+        links = _find_links(alarms, frontier, radius_m)
+        first_indexes[searched] = searched[_join_alarms(alarms.points_m, links, MAX_GROUP_RADII * radius_m)]
+    return first_indexes[first_indexes]
 
 
 def find_groups(snapshot: DispatchSnapshot, keys: Keys, radius_m: float) -> tuple[Keys, NDArray[np.uint32]]:
@@ -73,23 +95,66 @@ def find_groups(snapshot: DispatchSnapshot, keys: Keys, radius_m: float) -> tupl
     )
 
 
-def _find_links(
-    points_m: NDArray[np.float64],
-    opened_s: NDArray[np.uint32],
-    ended_s: NDArray[np.uint32],
-    frontier: Indexes,
-    radius_m: float,
-) -> Indexes:
-    """Return intp[2, n] with the links that a breadth-first search from `frontier` reaches."""
-    tree, found = KDTree(points_m, balanced_tree=False, compact_nodes=False), [np.zeros((2, 0), np.intp)]
-    is_visited, is_sparse = np.zeros((2, len(points_m)), np.bool_)
+def _sort_by_cell(alarms: _Alarms, side_m: float, min_count: int) -> tuple[Indexes, NDArray[np.int64]]:
+    """Return the alarms of each cube with over `min_count`, and the cube's rank << 32, to which times add."""
+    cells = np.floor(alarms.points_m / side_m).astype(np.int64) @ np.array([1, 2**21, 2**42])
+    _, ranks, counts = np.unique(cells, return_inverse=True, return_counts=True)
+    indexes = np.flatnonzero(counts[ranks] > min_count)
+    indexes = indexes[np.argsort(ranks[indexes], kind="stable")]
+    return indexes, ranks[indexes].astype(np.int64) << 32
+
+
+def _find_placeholders(alarms: _Alarms) -> Indexes:
+    indexes, cells = _sort_by_cell(alarms, POSITION_RESOLUTION_M, MAX_COINCIDENT_COUNT)
+    starts, ends = cells + alarms.opened_s[indexes], cells + alarms.ended_s[indexes]
+    counts = starts.searchsorted(ends, "right") - np.sort(ends).searchsorted(starts)
+    return indexes[counts > MAX_COINCIDENT_COUNT]
+
+
+def _find_hosts(alarms: _Alarms, radius_m: float) -> Indexes:
+    """Return for each alarm itself, or in a crowded cell the earlier alarm whose group it takes.
+
+    A cell's diagonal is the radius, so an alarm is linked to the earlier one of its cell that ends last.
+    """
+    hosts = np.arange(len(alarms.sensors))
+    indexes, cells = _sort_by_cell(alarms, radius_m / math.sqrt(3), MAX_CELL_ALARM_COUNT)
+    starts, ends = cells + alarms.opened_s[indexes], cells + alarms.ended_s[indexes]
+    positions = np.arange(len(indexes))
+    crowded = np.flatnonzero(positions - np.sort(ends).searchsorted(starts) >= MAX_CELL_ALARM_COUNT)
+    is_longest = np.diff(np.maximum.accumulate(ends), prepend=-1) > 0
+    hosts[indexes[crowded]] = indexes[np.maximum.accumulate(positions * is_longest)[crowded - 1]]
+    while (hosts != hosts[hosts]).any():
+        hosts = hosts[hosts]
+    return hosts
+
+
+def _find_links(alarms: _Alarms, frontier: Indexes, radius_m: float) -> Indexes:
+    """Return intp[2, n] with the later and the earlier alarm of each link that `frontier` reaches."""
+    sensors, points_m, opened_s, ended_s = alarms
+    tree, found = KDTree(points_m, balanced_tree=False, compact_nodes=False), []
+    is_visited = np.zeros(len(points_m), np.bool_)
     while len(frontier):
-        counts = tree.query_ball_point(points_m[frontier], radius_m, return_length=True)
-        is_visited[frontier], is_sparse[frontier] = True, counts <= MAX_NEIGHBOR_COUNT
-        frontier = frontier[is_sparse[frontier] & (counts > 1)]
+        is_visited[frontier] = True
         pairs = KDTree(points_m[frontier]).sparse_distance_matrix(tree, radius_m, output_type="ndarray")
         links = np.stack([frontier[pairs["i"]], pairs["j"]])
-        found.append(links[:, opened_s[links].max(axis=0) <= ended_s[links].min(axis=0)])
-        frontier = np.unique(found[-1][1][~is_visited[found[-1][1]]])
-    links = np.concatenate(found, axis=1)
-    return links[:, is_sparse[links[1]]]
+        is_linked = opened_s[links].max(axis=0) <= ended_s[links].min(axis=0)
+        # One late report can end an alarm and start its sensor's next one, within the same second.
+        links = links[:, is_linked & np.not_equal(*sensors[links])]
+        found.append(links[:, links[0] > links[1]])
+        frontier = np.unique(links[1][~is_visited[links[1]]])
+    return np.concatenate(found, axis=1)
+
+
+def _join_alarms(points_m: NDArray[np.float64], links: Indexes, max_extent_m: float) -> Indexes:
+    """Return the first alarm of each alarm's group. A connected component within the limit is one group."""
+    graph = coo_array((np.ones(links.shape[1], np.bool_), tuple(links)), shape=(len(points_m),) * 2)
+    _, components = connected_components(graph, directed=False)
+    order = np.argsort(components, kind="stable")
+    starts = np.flatnonzero(np.diff(components[order], prepend=-1))
+    first_indexes = order[starts][components]
+    sizes_m = np.maximum.reduceat(points_m[order], starts) - np.minimum.reduceat(points_m[order], starts)
+    is_wide = (np.linalg.norm(sizes_m, axis=1) > max_extent_m)[components]
+    if len(wide := np.flatnonzero(is_wide)):
+        wide_links = wide.searchsorted(links[:, is_wide[links[0]]])
+        first_indexes[wide] = wide[join_within_extent(points_m[wide], wide_links, max_extent_m)]
+    return first_indexes
