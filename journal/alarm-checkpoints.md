@@ -29,8 +29,7 @@ The first start after an upgrade fills the table from the stored cursors. A back
 | Reading and advancing one checkpoint | 38 µs | 44 µs |
 | Merging a row of 64 sensors | 21 µs | 20 µs |
 
-## What remains
+## The end of a rollout
 
-During a rollout the cursor stays, so that the derived rule can evaluate those nights. When the rollout ends, only the sensors whose nights could change an alarm are derived again. The cursor of the others advances with their next night.
-A second release within that day can therefore raise an alarm from the rollout's nights, and not only from the latest one. Advancing every cursor at once would rewrite all summaries and checkpoints after each release, so it was not built.
-The model test skips a rescoring in that interval.
+During a rollout the cursor stays, so that the derived rule can evaluate those nights. When the rollout ends, only the sensors whose nights could change an alarm are derived again.
+At first the cursor of the others advanced only with their next night, which [let a second release alarm on past nights](bugs/second-release-alarms-on-past-nights.md). The sweep now advances it.

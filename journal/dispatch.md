@@ -17,8 +17,9 @@ One constraint shaped everything: alarms merge by set union and outlast an outag
 Any member's number names its group, so a retired ID still works. That also covers two alarms of the same second, whose order a node may see change.
 A closure ends an alarm's links. Otherwise a pump that was closed as `no_leak` would lend its ID, and so its old work order, to every later leak beside it.
 
-The search starts from the listed alarms, so years of history cost one tree. Pairs grow quadratically where many sensors have a depot's coordinates, so an alarm with over 1,024 neighbors has no link.
-Single linkage can chain across a town in rain. That is harmless in a list and wrong in a label, so `close` refuses a wide group.
+The search starts from the listed alarms, so years of history cost one tree. Pairs grow quadratically where many sensors have a depot's coordinates, so an alarm with over 1,024 neighbors had no link.
+Single linkage can chain across a town in rain. That is harmless in a list and wrong in a label, so `close` refused a wide group.
+Both limits gave wrong answers, and [were replaced](bugs/groups-in-rain.md).
 
 ## Labels after a repair
 

@@ -33,7 +33,7 @@ Many of these differ because a rule was ambiguous and has been decided since, so
 | Mutation | First seed from 0 that differs | In |
 |---|---|---|
 | `local_cursors` | 6 | History |
-| `start_rule_after_reinstatement` | 17 | History |
+| `start_rule_after_reinstatement` | 18 | History |
 | `loud_above_zero` | 31 | Labels |
 | `one_alarm_per_sensor` | 1 | Silences |
 | `ignored_revisions` | 3 | A refusal |
@@ -47,7 +47,7 @@ So a cause that needs three operations in a row shows in only a few percent of t
 |---|---|
 | A rule or release undid a night's event | [A new bug](bugs/spare-clips-undid-events.md), older than the fixes |
 | A paused node resumed a revoked sensor's alarm | [A bug](bugs/stale-log-undid-reinstatements.md) that the first fix of reinstatements had kept |
-| A second release revised a rollout's nights | [It remains](alarm-checkpoints.md#what-remains), and the test skips that rescoring |
+| A second release revised a rollout's nights | [A bug](bugs/second-release-alarms-on-past-nights.md). The test skipped that rescoring until the fix |
 | A reinstatement raised no silence | The test was wrong: without `--now` it awaits the next version |
 | Two events of one second linked their alarms | The model was wrong, and now has simultaneous events |
 
