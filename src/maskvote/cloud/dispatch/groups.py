@@ -151,7 +151,7 @@ def _join_alarms(points_m: NDArray[np.float64], links: Indexes, max_extent_m: fl
     _, components = connected_components(graph, directed=False)
     order = np.argsort(components, kind="stable")
     starts = np.flatnonzero(np.diff(components[order], prepend=-1))
-    first_indexes = order[starts][components]
+    first_indexes: Indexes = order[starts][components]
     sizes_m = np.maximum.reduceat(points_m[order], starts) - np.minimum.reduceat(points_m[order], starts)
     is_wide = (np.linalg.norm(sizes_m, axis=1) > max_extent_m)[components]
     if len(wide := np.flatnonzero(is_wide)):
