@@ -13,7 +13,7 @@ from maskvote.model.mask import compute_mask_hash
 from maskvote.release.figures import CANDIDATE_NAME
 from maskvote.release.gate import DEPLOYED_NAME
 from tests.cloud.cluster_harness import Cluster
-from tests.cloud.test_releases import finish_schedule, gate  # noqa: F401
+from tests.cloud.test_releases import end_training, finish_schedule, gate  # noqa: F401
 from tests.provisioning.running_cluster import RunningCluster
 from tests.simulation.deterministic.scenarios import wait_until
 
@@ -79,6 +79,25 @@ def test_rollback_past_the_gate_keeps_its_finding_and_a_restore_keeps_the_histor
         (number + 1, "replaced", "rollback", "admin", None),
         (cluster.state.release.number, "deployed", "recovery", "admin", number + 1),
     ]
+
+
+@pytest.mark.parametrize("note", ["", "trusted accuracy fell"])
+def test_a_restored_job_leaves_the_row_of_the_release_that_it_has_produced_since(gate, note):  # noqa: F811
+    cluster = Cluster()
+    finish_schedule(cluster)
+    cluster.run_command(commands.Retrain())
+    number = end_training(cluster)
+    names = ("learning", "trusted", "retired_shared_clips", "releases", "release_jobs")
+    command = commands.Restore(number, *map(cluster.leader.log.get_part, names))
+    assert cluster.state.release_jobs
+    wait_until(cluster, lambda: cluster.state.release.number == number, "the release")
+    gate.note = note
+    cluster.run_command(command)
+    wait_until(cluster, lambda: not cluster.state.release_jobs, "the repeated verdict")
+    details = get_details(cluster, number)
+    assert details.release.status == "replaced"
+    assert [event.event for event in details.events] == ["computed", "deployed"]
+    assert get_details(cluster).release.status == "deployed" and get_details(cluster).gate
 
 
 def test_commands_print_a_release_on_real_processes(tmp_path):

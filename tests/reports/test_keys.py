@@ -121,6 +121,22 @@ def test_reports_that_a_gateway_holds_through_several_rotations_are_stored():
     cluster.wait_for_numbers(range(5))
 
 
+@pytest.mark.parametrize("later_rotation_count", [1, 3])
+def test_a_restore_stores_the_reports_of_a_key_that_its_backup_and_its_fleet_lack(later_rotation_count):
+    cluster = ReportCluster(gateway_count=5, sensor_count=5)
+    backup = cluster.take_backup()
+    for index in range(1 + later_rotation_count):
+        cluster.run_command(commands.RotateSensorKeys(["sensor-0"]), is_immediate=True)
+        seal_missing_keys(cluster)
+        if index == 0:
+            cluster.submit_report(create_report(0, 5), key=derive_report_key(0, 1))
+            cluster.wait_for_numbers(range(5))
+    cluster.restore_after_disk_loss(backup)
+    cluster.scheduler.run_for(20)
+    seal_missing_keys(cluster)
+    cluster.wait_for_numbers(range(5), timeout_s=60)
+
+
 def test_an_earlier_keys_report_that_arrives_late_fills_a_gap_and_changes_nothing_else():
     cluster, old_key = ReportCluster(gateway_count=5, sensor_count=5), derive_report_key(0)
     cluster.submit_report(create_report(0, 2))

@@ -72,6 +72,7 @@ class _History:
         self._rollbacks: dict[int, CommandRecord] = {}  # by the version that each created
         self._deployed_number = 0
         self._served_numbers: set[int] = set()  # to any sensor; their rows never move to another number
+        self._repeated_items: dict[int, ReleaseDetails] = {}  # computed again under such a number
 
     def add_record(self, record: EntryRecord) -> None:
         command = record.command
@@ -93,7 +94,9 @@ class _History:
         if gate.note.startswith(APPROVAL_NOTE):  # Only the latest candidate still waits.
             row = replace(row, status="superseded", note="")
         event = ReleaseEvent(time_s, "computed", reason=gate.finding)
-        self.items[row.number] = ReleaseDetails(row, gate.figures, gate.finding, gate.inputs, [event])
+        # A restore brings back the backup's job, although its release may have been served since.
+        items = self._repeated_items if row.number in self._served_numbers else self.items
+        items[row.number] = ReleaseDetails(row, gate.figures, gate.finding, gate.inputs, [event])
 
     def _add_stage_verdict(self, time_s: float, verdict: StageVerdict, command: CommandRecord | None) -> None:
         if (item := self.items.get(verdict.release_number)) is not None:
@@ -112,7 +115,7 @@ class _History:
             judged_number = int(str(command.arguments["version"]))
         # A candidate whose number is no longer available is deployed under a new one.
         is_repeated = judged_number != number and judged_number in self._served_numbers
-        if is_repeated or (item := self.items.pop(judged_number, None)) is None:
+        if (item := (self._repeated_items if is_repeated else self.items).pop(judged_number, None)) is None:
             source = "restore" if is_repeated else "stage_stop" if record.stage_verdict else "adoption"
             row = ReleaseRow(number, record.time_s, "replaced", source, mask_hash)
             item = self._copy_original(row, command)
