@@ -1,4 +1,4 @@
-"""Work whose cost grows with the fleet or its history (README.md#known-issues). Each limit is scaled down."""
+"""No change or read costs the size of the fleet or of its history. Each limit is scaled down."""
 
 import asyncio
 from types import SimpleNamespace
@@ -6,18 +6,17 @@ from types import SimpleNamespace
 import pytest
 
 from maskvote.cloud.api import event_reads
+from maskvote.cloud.api.queries import list_commands
 from maskvote.cloud.commands import label_import
+from maskvote.cloud.commands.apply import RepeatedCommandError, build_command_change, get_operations
 from maskvote.cloud.field import update_scheduler
-from maskvote.cloud.state import commands
+from maskvote.cloud.field.tables import LABELS
+from maskvote.cloud.state import command_index, commands, part_chunks
+from maskvote.cloud.state.operators import ROOT_OPERATOR
 from maskvote.consensus import reader
-from maskvote.errors import InputError
 from maskvote.protocol.field_messages import LabelValue
 from tests.dispatch.dispatch_harness import DispatchCluster
 from tests.field.alarm_harness import AlarmCluster
-
-known_issue = pytest.mark.xfail(
-    strict=True, raises=(AssertionError, InputError), reason="README.md#known-issues"
-)
 
 
 def test_a_silent_fleet_does_not_delay_a_leak(monkeypatch):
@@ -31,7 +30,6 @@ def test_a_silent_fleet_does_not_delay_a_leak(monkeypatch):
     assert cluster.list_alarms().leak_count == 1
 
 
-@known_issue
 def test_a_closure_resolves_only_its_own_sensors_labels(monkeypatch):
     cluster, resolve_labels, row_counts = DispatchCluster(), label_import.resolve_labels, []
     cluster.import_labels(*((1, day, day, LabelValue.LEAK) for day in range(-200, -80, 2)))
@@ -44,7 +42,6 @@ def test_a_closure_resolves_only_its_own_sensors_labels(monkeypatch):
     assert max(row_counts) < 10
 
 
-@known_issue
 def test_an_unrelated_commit_does_not_sort_all_events_again():
     cluster = DispatchCluster()
     cluster.report_nights(0, "LLL")
@@ -54,10 +51,37 @@ def test_an_unrelated_commit_does_not_sort_all_events_again():
     assert asyncio.run(events._get_stream()) is stream
 
 
-@known_issue
 def test_the_history_of_actions_never_fills_an_entry(monkeypatch):
     cluster = DispatchCluster()
     cluster.report_nights(0, "LLL")
     monkeypatch.setattr(reader, "MAX_ENTRY_SIZE_BYTES", 20_000)
     for index in range(60):
         cluster.run_action(commands.AssignAlarms, "0-1", assignee="North", comment=f"{index:500}")
+
+
+def test_the_total_limit_on_label_ranges_refuses_no_closure(monkeypatch):
+    cluster = DispatchCluster()
+    cluster.import_labels(*((1, day, day, LabelValue.LEAK) for day in range(-100, -80, 2)))
+    cluster.report_nights(0, "LLL")
+    monkeypatch.setattr(label_import, "MAX_LABEL_COUNT", 10)
+    cluster.close_alarms("0-1")
+    assert 0 in LABELS.read_rows(cluster.state)["sensor"]
+
+
+def test_archived_commands_apply_once_and_stay_in_the_audit_trail(monkeypatch):
+    cluster, indexes = DispatchCluster(), {}
+    monkeypatch.setattr(command_index, "MAX_RECENT_COMMAND_COUNT", 3)
+    monkeypatch.setattr(part_chunks, "SEALED_SIZE_DIVISOR", reader.MAX_ENTRY_SIZE_BYTES // 30)
+    for number in range(14):
+        cluster.run_command(commands.Configure(requires_approval=bool(number % 2)))
+        indexes |= get_operations(cluster.state).command_indexes
+    state = cluster.state
+    assert len(get_operations(state).command_indexes) <= 3 and len(indexes) >= 14
+    assert [(row.command_id, row.entry_index) for row in asyncio.run(list_commands(state, 99))] == [
+        *indexes.items()
+    ]
+    for command_id, index in indexes.items():
+        request = commands.CommandRequest(command_id, commands.Configure(requires_approval=True))
+        with pytest.raises(RepeatedCommandError, match=f"in entry {index}$"):
+            build_command_change(state, cluster.leader.anchor, ROOT_OPERATOR, request, 0)
+    assert command_index.find_command_index(state, next(iter(indexes))[:-1]) is None

@@ -213,7 +213,7 @@ def test_a_refused_command_changes_nothing():
             cluster.close_alarms(*ids, **fields)
     with pytest.raises(InputError, match="is not closed"):
         cluster.run_action(commands.ReopenAlarms, "0-1")
-    assert not cluster.leader.dispatch.take_snapshot().actions.data and cluster.list_ranges() == []
+    assert not len(cluster.leader.dispatch.take_snapshot().actions.rows) and cluster.list_ranges() == []
 
 
 def test_closing_a_group_of_a_chain_labels_no_alarm_beyond_five_radii():

@@ -22,6 +22,10 @@ def read_page(cluster, cloud, after=None, limit=99):
     return stream.read_page(after, limit, 200, True)
 
 
+def compute_digests(stream):
+    return np.insert(cursors.compute_event_hashes(stream).cumsum(), 0, 0).take
+
+
 def list_types(page, cluster):
     return [f"{event.alarm_id.removeprefix(cluster.prefix)} {event.type}" for event in page.events]
 
@@ -30,8 +34,8 @@ def list_types(page, cluster):
 def test_a_cursor_skips_no_event_whichever_streams_it_was_read_from(reads):
     cursor, received = None, set()
     for stream, limit in reads:
-        digests = cursors.compute_prefix_digests(np.array(stream, np.int64))
-        start = 0 if cursor is None else cursors.find_position(digests, cursor)
+        digests = compute_digests(np.array(stream, np.int64))
+        start = 0 if cursor is None else cursors.find_position(digests, len(stream), cursor)
         assert received >= set(stream[:start])
         received |= set(stream[start : start + limit])
         (cursor,) = cursors.encode_cursors(digests, np.array([min(start + limit, len(stream))]))
@@ -40,15 +44,15 @@ def test_a_cursor_skips_no_event_whichever_streams_it_was_read_from(reads):
 @pytest.mark.parametrize(("lateness", "repeated_count"), [(0, 0), (3, 4), (100, 256), (9000, 10_000)])
 def test_a_late_event_repeats_only_the_events_near_it(lateness, repeated_count):
     stream = np.arange(10_000)
-    (cursor,) = cursors.encode_cursors(cursors.compute_prefix_digests(stream), np.array([len(stream)]))
-    digests = cursors.compute_prefix_digests(np.insert(stream, len(stream) - lateness, -1))
-    assert len(stream) - cursors.find_position(digests, cursor) == repeated_count
+    (cursor,) = cursors.encode_cursors(compute_digests(stream), np.array([len(stream)]))
+    digests = compute_digests(np.insert(stream, len(stream) - lateness, -1))
+    assert len(stream) - cursors.find_position(digests, len(stream) + 1, cursor) == repeated_count
 
 
 @given(st.text() | st.text("AQ_-", min_size=71, max_size=71))
 def test_any_text_is_a_position_or_an_input_error(text):
     try:
-        assert cursors.find_position(cursors.compute_prefix_digests(np.arange(9)), text) == 0
+        assert cursors.find_position(compute_digests(np.arange(9)), 9, text) == 0
     except InputError as error:
         assert "expected the `cursor`" in str(error)
 

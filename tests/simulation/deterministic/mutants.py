@@ -5,8 +5,6 @@ from contextlib import suppress
 from functools import partial
 from types import SimpleNamespace
 
-from msgspec.structs import replace
-
 from maskvote.aggregation.rule import DistrictVotes
 from maskvote.cloud import node as cloud_node
 from maskvote.cloud.commands import apply as commands_apply
@@ -243,10 +241,7 @@ def remove_unknown_outcome(monkeypatch):
 
 
 def remove_command_deduplication(monkeypatch):
-    get_operations = commands_apply.get_operations
-    monkeypatch.setattr(
-        commands_apply, "get_operations", lambda state: replace(get_operations(state), command_indexes={})
-    )
+    monkeypatch.setattr(commands_apply, "find_command_index", lambda *_: None)
 
 
 def reuse_version_after_restore(monkeypatch):

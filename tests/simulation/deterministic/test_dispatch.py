@@ -21,10 +21,8 @@ def test_a_sensor_with_a_damaged_version_does_not_resume_a_download_against_it()
 
 
 def test_an_action_that_is_recorded_twice_is_caught(monkeypatch):
-    append_actions = ActionTable.append_actions
-    monkeypatch.setattr(
-        ActionTable, "append_actions", lambda table, added: append_actions(table, [*added] * 2)
-    )
+    build_parts = ActionTable.build_parts
+    monkeypatch.setattr(ActionTable, "build_parts", lambda table, added: build_parts(table, [*added] * 2))
     with pytest.raises(ViolationError, match="P8: cloud-0 has the actions"):
         run_schedules(range(30))
 

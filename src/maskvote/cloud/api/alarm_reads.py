@@ -1,6 +1,7 @@
 """The API's GET handlers for the alarms. They need no quorum."""
 
 import asyncio
+import threading
 from collections.abc import Iterator
 from enum import IntEnum
 from typing import TypeVar
@@ -10,13 +11,14 @@ from aiohttp import web
 
 from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.api.filters import parse_district
+from maskvote.cloud.api.history_index import HistoryIndex
 from maskvote.cloud.api.paging import PAGE_PARAMETERS, Page, build_page_headers, parse_page_request
 from maskvote.cloud.api.parameters import parse_integer
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.dispatch import geojson
 from maskvote.cloud.dispatch.actions import Status
 from maskvote.cloud.dispatch.alarm_list import AlarmFilter, AlarmList
-from maskvote.cloud.field import alarm_queries, views
+from maskvote.cloud.field import views
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.state.commands import DEFAULT_GROUP_RADIUS_M, MAX_GROUP_RADIUS_M
 from maskvote.errors import InputError
@@ -37,6 +39,8 @@ def parse_group_radius_m(request: web.Request) -> int:
 class AlarmReader:
     def __init__(self, node: CloudNode, field: FieldReader) -> None:
         self._node, self._field = node, field
+        self._history: HistoryIndex | None = None
+        self._history_lock = threading.Lock()
 
     async def get_alarms(self, request: web.Request) -> Page[views.Alarms]:
         snapshot = await self._field.wait_for_alarms(request)
@@ -63,12 +67,15 @@ class AlarmReader:
         districts = self._node.state.next_fleet.get_districts()
 
         def build_page() -> Page[Iterator[views.AlarmEventRow]]:
-            order, keys = alarm_queries.order_alarm_events(snapshot)
-            sensors, is_selected = snapshot.events[0][order], np.ones(len(order), np.bool_)
-            for value, column in ((selection.sensor, sensors), (selection.district, districts[sensors])):
+            is_selected = np.ones(len(districts), np.bool_)
+            for value, column in (
+                (selection.sensor, np.arange(len(districts))),
+                (selection.district, districts),
+            ):
                 is_selected &= True if value is None else column == value
-            rows, next_cursor = page.select_last_rows(keys[is_selected])
-            return Page(alarm_queries.list_alarm_events(snapshot, order[is_selected][rows]), next_cursor)
+            with self._history_lock:
+                self._history = history = HistoryIndex(snapshot, self._history)
+            return Page(*history.read_page(is_selected, page))
 
         return await asyncio.to_thread(build_page)
 

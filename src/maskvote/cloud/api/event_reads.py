@@ -89,14 +89,15 @@ class EventReader:
         ]
 
     async def _get_stream(self) -> EventStream:
-        """Readers poll, so the stream is built again only after a change."""
+        """Readers poll, so the stream is updated only after a change. It outlasts a cancelled request."""
         self._field.require_synchronization()
+        return await asyncio.shield(self.update_stream())
+
+    async def update_stream(self) -> EventStream:
         async with self._lock:
             dispatch, version = self._node.dispatch, self._node.dispatch.get_stream_version()
             if self._stream is None or self._stream[0] != version:
-                districts = self._node.state.next_fleet.get_districts()
-                self._stream = (
-                    version,
-                    await asyncio.to_thread(EventStream, dispatch.take_snapshot(), districts),
-                )
+                districts, previous = self._node.state.next_fleet.get_districts(), self._stream
+                arguments = dispatch.take_snapshot(), districts, previous and previous[1]
+                self._stream = version, await asyncio.to_thread(EventStream, *arguments)
             return self._stream[1]

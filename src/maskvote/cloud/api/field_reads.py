@@ -12,9 +12,8 @@ from msgspec.structs import replace
 from maskvote.cloud.api.authorization import authorize_request
 from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier
 from maskvote.cloud.api.filters import parse_district
-from maskvote.cloud.api.paging import Page, parse_page_request
+from maskvote.cloud.api.paging import MAX_CURSOR, Page, parse_page_request
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
-from maskvote.cloud.commands.label_import import MAX_LABEL_COUNT
 from maskvote.cloud.dispatch.alarm_list import AlarmList
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.field import queries, views
@@ -59,7 +58,7 @@ class FieldReader:
         """Without `limit` the answer is complete. `first_sensor` omits the sensors enrolled before it."""
         if "sensor" in request.query and "first_sensor" in request.query:
             raise InputError("the parameters 'sensor' and 'first_sensor' exclude each other")
-        state, page = self._node.state, parse_page_request(request, MAX_LABEL_COUNT)
+        state, page = self._node.state, parse_page_request(request, MAX_CURSOR)
         await prepare_sensor_indexes(state)
         is_selected = np.ones(state.next_fleet.sensor_count, np.bool_)
         if (name := request.query.get("sensor", request.query.get("first_sensor"))) is not None:

@@ -14,7 +14,6 @@ from maskvote.cloud.commands.apply import (
     PreparedCommand,
     build_command_parts,
     build_command_record,
-    get_operations,
 )
 from maskvote.cloud.commands.fleet import get_sensor_indexes, prepare_sensor_indexes
 from maskvote.cloud.commands.label_import import (
@@ -28,6 +27,7 @@ from maskvote.cloud.dispatch.service import DispatchService
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.command_index import find_command_index
 from maskvote.cloud.state.operators import Operator
 from maskvote.cloud.state.precomputation import precompute_result
 from maskvote.errors import InputError
@@ -96,7 +96,7 @@ class CommandPreparer:
             apply_date_limits(self._state, decoded.label_rows, now_s)
         async with nullcontext() if decoded.label_rows is None else self._import_lock:
             # A client that timed out during the preparation would do so again on each retry.
-            is_new = decoded.request.command_id not in get_operations(self._state).command_indexes
+            is_new = find_command_index(self._state, decoded.request.command_id) is None
             if is_new and isinstance(command := decoded.request.command, commands.DispatchCommand):
                 yield decoded.request, await self._prepare_dispatch(command, decoded.record)
             else:

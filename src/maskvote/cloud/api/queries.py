@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from maskvote.aggregation.rounds import get_rule
 from maskvote.cloud.api import views
 from maskvote.cloud.api.streaming import iterate_in_slices
-from maskvote.cloud.commands.apply import get_operations
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.rounds.releaser import APPROVAL_NOTE, STAGED_NOTE
 from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.command_index import find_command_index, iterate_commands
 from maskvote.cloud.state.version_archive import iterate_archived_versions
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips
@@ -314,14 +314,16 @@ async def list_commands(
     last_index: int | None = None,
 ) -> list[views.AuditRow]:
     """Return the latest `limit` selected lines of the audit trail up to entry `last_index`, oldest first."""
-    rows, indexes = list[views.AuditRow](), get_operations(state).command_indexes
-    command_ids = reversed(indexes) if command_id is None else indexes.keys() & {command_id}
-    async for key in iterate_in_slices(command_ids):
+    rows, commands = list[views.AuditRow](), iterate_commands(state)
+    if command_id is not None:
+        found = find_command_index(state, command_id)
+        commands = iter([] if found is None else [(command_id, found)])
+    async for key, index in iterate_in_slices(commands):
         if len(rows) == limit:
             break
-        if last_index is not None and indexes[key] > last_index:
+        if last_index is not None and index > last_index:
             continue
-        record = await read_record(state, index := indexes[key])
+        record = await read_record(state, index)
         if record is None:
             rows += filter(is_selected, [views.AuditRow(index, None, None, "", "damaged", {}, key)])
         elif (command := record.command) is not None:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 
@@ -26,13 +27,17 @@ from maskvote.cloud.api.status import build_status
 from maskvote.cloud.api.streaming import create_json_response
 from maskvote.cloud.api.views import ErrorReply
 from maskvote.cloud.commands.fleet import prepare_sensor_indexes
+from maskvote.cloud.dispatch.linked_alarms import build_site_tree
 from maskvote.cloud.node import CloudNode, NotLeaderError
+from maskvote.cloud.state.sites import get_sites
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.runtime.credentials import create_tls_context
 from maskvote.runtime.metrics import serve_application, start_metrics_server
+
+INDEX_POLL_INTERVAL_S = 0.5
 
 
 def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
@@ -167,9 +172,18 @@ async def _build_response(
     return response
 
 
-async def _index_names_in_background(node: CloudNode, _: web.Application) -> AsyncIterator[None]:
-    """The first command after a start or a failover would otherwise wait a second per million sensors."""
-    task = asyncio.create_task(prepare_sensor_indexes(node.state))
+async def _build_indexes(node: CloudNode, reader: Reader) -> None:
+    await prepare_sensor_indexes(node.state)
+    while not (node.log.is_caught_up and node.reports.is_synchronized):
+        await asyncio.sleep(INDEX_POLL_INTERVAL_S)
+    with suppress(Exception):  # It must not end the node. The first read repeats it, and logs the error.
+        await asyncio.to_thread(build_site_tree, get_sites(node.state))
+        await reader.events.update_stream()
+
+
+async def _index_in_background(node: CloudNode, reader: Reader, _: web.Application) -> AsyncIterator[None]:
+    """The first command or read after a start would otherwise wait for work that grows with the fleet."""
+    task = asyncio.create_task(_build_indexes(node, reader))
     yield
     task.cancel()
 
@@ -182,7 +196,7 @@ async def start_api(node: CloudNode, config: CloudConfig) -> list[web.AppRunner]
     reader, application = Reader(node, client_context), web.Application()
     for route in list_routes(node, reader):
         application.router.add_route(route.method, route.path, partial(handle_request, node, reader, route))
-    application.cleanup_ctx.append(partial(_index_names_in_background, node))
+    application.cleanup_ctx.append(partial(_index_in_background, node, reader))
     context = create_tls_context(config, is_server=True)
     runners = [await serve_application(application, config.api_bind_address, "api_bind_address", context)]
     if config.metrics_bind_address is not None:

@@ -20,6 +20,7 @@ from maskvote.cloud.commands.apply import (
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.rounds.proposer import ChangeBuilder
 from maskvote.cloud.state.cluster_state import Change, ClusterState
+from maskvote.cloud.state.command_index import find_command_index
 from maskvote.cloud.state.commands import (
     CommandRequest,
     CommandResult,
@@ -166,8 +167,7 @@ async def _commit_command(
         raise InputError("only /v1/recovery and /v1/override record a recovery in the audit trail")
 
     def build_change(state: ClusterState) -> Change:
-        is_new = body.command_id not in get_operations(state).command_indexes
-        if is_new and isinstance(body.command, Retrain):
+        if isinstance(body.command, Retrain) and find_command_index(state, body.command_id) is None:
             _require_release_verdict(node)
         # A delayed round may never close without the change, as when its invited sensors do not exist.
         # Labels only choose who is invited, so they are no reason to discard votes.

@@ -17,6 +17,7 @@ from maskvote.cloud.commands.retraining import build_start_parts
 from maskvote.cloud.field.tables import configure_alarms
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.command_index import build_index_parts, find_command_index
 from maskvote.cloud.state.former_assignments import record_former_assignments, removes_vote_holders
 from maskvote.cloud.state.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.state.pair_keys import replace_gateway_keys
@@ -69,8 +70,8 @@ def build_command_change(
     `precedes_contacts` and `cluster_time_s` are those of `build_version_change`.
     """
     operations = get_operations(state)
-    if request.command_id in operations.command_indexes:
-        raise RepeatedCommandError(request.command_id, operations.command_indexes[request.command_id])
+    if (index := find_command_index(state, request.command_id)) is not None:
+        raise RepeatedCommandError(request.command_id, index)
     if is_restore and not (operations.is_authorized(operator) or operations.is_revoked(operator)):
         # The caller's credential is newer than the backup, and must be able to repeat the later commands.
         operations = msgspec.structs.replace(
@@ -117,14 +118,15 @@ def build_command_change(
         ).parts
         parts = {**version_parts, **parts, "learning": version_parts["learning"]}
     parts |= build_start_parts(state, request.command, now_s)
-    parts[OPERATIONS_PART] = Operations(
+    operations = Operations(
         _update_operators(operations.operators, operator, request.command),
-        operations.command_indexes | {request.command_id: state.log.next_index},
+        operations.command_indexes,
         operations.radio_budget,
         state.log.next_index
         if _may_change_revocations(request.command)
         else operations.get_revocation_index(),
     )
+    parts |= build_index_parts(state, operations, request.command_id)
     return Change(parts, command=prepared.record if prepared else build_command_record(operator, request))
 
 

@@ -22,7 +22,7 @@ from maskvote.protocol.field_messages import (
     Rows,
 )
 
-MAX_LABEL_COUNT = 10_000_000  # ranges in force
+MAX_LABEL_COUNT = 10_000_000  # ranges in force, beyond which an import may add none
 COMPACTION_INTERVAL_ROWS = 1_000_000
 # A compaction replicates the whole table again. Unless a limit requires it, it must free this share.
 MIN_COMPACTION_GAIN = 0.25
@@ -107,39 +107,52 @@ def resolve_import(state: ClusterState, rows: Rows, names: list[str]) -> Resolve
     return resolved._replace(closure_labels=closure_labels) if len(closure_labels) > len(held) else resolved
 
 
-def resolve_rows(rows: Rows, held: Rows, names: list[str], may_compact: bool = True) -> ResolvedImport:
-    """A compaction takes seconds, so without `may_compact` only a limit causes one."""
-    is_named = np.zeros(len(names), np.bool_)
+def resolve_closure_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
+    """`held` has only the rows of the sensors of `rows`. MAX_LABEL_COUNT refuses no crew's outcome."""
+    changes, is_named, combined = _find_changes(rows, held, len(names))
+    _count_ranges(combined, names)
+    return ResolvedImport(changes, is_named, compute_strata(combined, len(names)), None)
+
+
+def _find_changes(rows: Rows, held: Rows, sensor_count: int) -> tuple[Rows, NDArray[np.bool_], Rows]:
+    """Return the rows to store, which sensors `rows` name, and all rows of those sensors afterwards."""
+    is_named = np.zeros(sensor_count, np.bool_)
     is_named[rows["sensor"]] = True
     earlier = held[is_named[held["sensor"]]]
     changes = find_label_changes(earlier, rows[np.argsort(rows["sensor"], kind="stable")])
-    combined, kept = np.concatenate([earlier, changes]), None
-    _validate_range_counts(held, is_named, combined, names)
+    return changes, is_named, np.concatenate([earlier, changes])
+
+
+def resolve_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
+    """With a large `held` it takes seconds, so it must not run on the event loop."""
+    (changes, is_named, combined), kept = _find_changes(rows, held, len(names)), None
+    _validate_total_count(held, is_named, _count_ranges(combined, names))
     is_compaction_due = len(held) % COMPACTION_INTERVAL_ROWS + len(changes) >= COMPACTION_INTERVAL_ROWS
     is_over_limit = (
         np.bincount(combined["sensor"], minlength=1).max() > MAX_SENSOR_LABEL_COUNT
         or len(held) + len(changes) > MAX_LABEL_COUNT
     )
     min_freed_count = 0 if is_over_limit else MIN_COMPACTION_GAIN * len(held)
-    compacted = (
-        compact_labels(held)
-        if len(changes) and ((may_compact and is_compaction_due) or is_over_limit)
-        else held
-    )
+    compacted = compact_labels(held) if len(changes) and (is_compaction_due or is_over_limit) else held
     if len(held) - len(compacted) > min_freed_count and len(compacted) + len(changes) <= MAX_ENTRY_ROW_COUNT:
         kept = compacted
     return ResolvedImport(changes, is_named, compute_strata(combined, len(names)), kept)
 
 
-def _validate_range_counts(held: Rows, is_named: NDArray[np.bool_], combined: Rows, names: list[str]) -> None:
-    """The limits apply to the ranges in force. `combined` has the named sensors' rows after the import."""
+def _count_ranges(combined: Rows, names: list[str]) -> int:
+    """Count the ranges in force, to which the limits apply, and refuse a sensor with too many."""
     counts = np.bincount(resolve_labels(combined)["sensor"], minlength=1)
     if counts.max() > MAX_SENSOR_LABEL_COUNT:
         raise InputError(
             f"sensor {names[counts.argmax()]!r} would have {counts.max()} label ranges, "
             f"expected at most {MAX_SENSOR_LABEL_COUNT}; use longer ranges, or withdraw old ones"
         )
-    is_replaced, total_count = is_named[held["sensor"]], int(counts.sum())
+    return int(counts.sum())
+
+
+def _validate_total_count(held: Rows, is_named: NDArray[np.bool_], total_count: int) -> None:
+    """`total_count` is the number of the named sensors' ranges after the import."""
+    is_replaced = is_named[held["sensor"]]
     # A row adds at most 2 ranges, since it can split an earlier one.
     if total_count + 2 * np.count_nonzero(~is_replaced) <= MAX_LABEL_COUNT:
         return

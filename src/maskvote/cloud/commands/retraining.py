@@ -20,6 +20,7 @@ from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.command_index import build_index_parts
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.state.release_policy import get_release_policy
 from maskvote.field.night_calendar import DAY_S
@@ -117,10 +118,8 @@ def build_retrain_change(
             state, start_schedule(state, state.trusted), now_s, cluster_time_s=cluster_time_s
         ).parts,
         SCHEDULE_START_PART: ScheduleStart(index, cluster_time_s, trigger.cause),
-        OPERATIONS_PART: replace(
-            operations,
-            command_indexes=operations.command_indexes | {command_id: index},
-            revocation_index=operations.get_revocation_index(),
+        **build_index_parts(
+            state, replace(operations, revocation_index=operations.get_revocation_index()), command_id
         ),
     }
     return Change(

@@ -1,79 +1,145 @@
 """One sequence of every alarm's changes of state and actions: by time, and in order within each alarm."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.dispatch import alarm_keys, cursors, views
 from maskvote.cloud.dispatch.actions import ActionKind
-from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, SILENCE_BIT
-from maskvote.cloud.dispatch.groups import find_groups
+from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, SILENCE_BIT, Keys
+from maskvote.cloud.dispatch.linked_alarms import find_linked_groups
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.field.alarm_events import AlarmEvent, Cause
+from maskvote.cloud.field.event_index import (
+    Entries,
+    EventIndex,
+    build_event_keys,
+    count_earlier_equals,
+    get_key_sensors,
+)
 from maskvote.field.nights import AlarmState, get_score_margin
-from maskvote.protocol.field_messages import MAX_TIME_S
+from maskvote.protocol.field_messages import MAX_TIME_S, Rows
 
 # `sequence` has the state's step, an action's entry, and a bit for a verdict. No restore repeats an entry.
 # The lowest bit is left to the forwarder.
 STEP_SHIFT, ENTRY_SHIFT, VERDICT_BIT = 34, 2, 2
 
 
-class EventStream:
-    """`districts` is by sensor index, and includes the revoked sensors."""
+class _Events(NamedTuple):
+    """Some sensors' events, by alarm and sequence.
 
-    def __init__(self, snapshot: DispatchSnapshot, districts: NDArray[np.integer]) -> None:
+    A source is an index of `changes`, or if it is negative the complement of an action's row.
+    """
+
+    keys: Keys
+    restore_indexes: NDArray[np.uint32]
+    origins: NDArray[np.int64]
+    sequences: NDArray[np.int64]
+    times_s: NDArray[np.int64]
+    sources: NDArray[np.intp]
+    changes: Rows
+
+    def build_index_keys(self) -> NDArray[np.uint64]:
+        return build_event_keys(self.times_s, self.keys >> SENSOR_SHIFT)
+
+
+def _list_events(snapshot: DispatchSnapshot, sensors: NDArray[np.intp]) -> _Events:
+    snapshot = snapshot.select_sensors(sensors)
+    changes, keys, spans = snapshot.field.events[1], snapshot.event_keys, snapshot.spans
+    rows = snapshot.actions.find_sensor_rows(sensors)
+    # An action waits until this node has its alarm.
+    rows = rows[alarm_keys.find_keys(spans.keys, snapshot.actions.rows["key"][rows]) >= 0]
+    actions = snapshot.actions.rows.take(rows)
+    entries, is_verdict = actions["entry"].astype(np.int64), actions["kind"] >= ActionKind.REPAIR_FAILED
+    sequences = (
+        actions["step"].astype(np.int64) << STEP_SHIFT | entries << ENTRY_SHIFT | is_verdict * VERDICT_BIT
+    )
+    order, action_alarms = np.lexsort((sequences, actions["key"])), spans.keys.searchsorted(actions["key"])
+    steps, alarms = changes["step"].astype(np.int64), (np.diff(keys, prepend=-1) != 0).cumsum() - 1
+    # The changes are already in order, and an action follows the change with its step.
+    positions = (alarms << 32 | steps).searchsorted((action_alarms << 32 | actions["step"])[order], "right")
+    alarms, origins, sequences, times_s, sources = (
+        np.insert(of_changes, positions, of_actions[order])
+        for of_changes, of_actions in (
+            (alarms, action_alarms),
+            (-1 - steps, entries << 8 | actions["kind"]),
+            (steps << STEP_SHIFT, sequences),
+            (changes["logged_s"], actions["time_s"]),
+            (np.arange(len(changes)), ~rows),
+        )
+    )
+    times_s = np.maximum.accumulate(alarms << 32 | times_s) & MAX_TIME_S
+    return _Events(
+        spans.keys[alarms], spans.restore_indexes[alarms], origins, sequences, times_s, sources, changes
+    )
+
+
+class EventStream:
+    """`districts` is by sensor index, and includes the revoked sensors.
+
+    With this node's `previous` stream, only the sensors whose events or actions have changed are indexed.
+    """
+
+    def __init__(
+        self,
+        snapshot: DispatchSnapshot,
+        districts: NDArray[np.integer],
+        previous: "EventStream | None" = None,
+    ) -> None:
         self._snapshot, self._districts = snapshot, districts
-        changes, actions, spans = snapshot.field.events[1], snapshot.actions.rows, snapshot.spans
-        # An action waits until this node has its alarm. A negative source is the complement of its row.
-        action_indexes = np.flatnonzero(alarm_keys.find_keys(spans.keys, actions["key"]) >= 0)
-        actions = actions.take(action_indexes)
-        sources = np.append(np.arange(len(changes)), ~action_indexes)
-        keys = np.append(snapshot.event_keys, actions["key"])
-        steps = np.append(changes["step"], actions["step"]).astype(np.int64)
-        entries, is_verdict = actions["entry"].astype(np.int64), actions["kind"] >= ActionKind.REPAIR_FAILED
-        sequences = steps << STEP_SHIFT
-        sequences[len(changes) :] |= entries << ENTRY_SHIFT | is_verdict * VERDICT_BIT
-        order = np.lexsort((sequences, keys))
-        sources, keys, sequences = sources[order], keys[order], sequences[order]
-        is_first = np.diff(keys, prepend=-1) != 0
-        times_s, alarm_indexes = (
-            np.append(changes["logged_s"], actions["time_s"])[order],
-            is_first.cumsum() - 1,
-        )
-        times_s = np.maximum.accumulate(alarm_indexes << 32 | times_s) & MAX_TIME_S
-        origins = np.append(-1 - changes["step"].astype(np.int64), entries << 8 | actions["kind"])
-        columns = np.stack(
-            [keys, spans.restore_indexes[alarm_indexes], origins[order], sequences, times_s, sources]
-        )
-        self._columns = columns[:, np.argsort(times_s, kind="stable")]
-        # A cursor from before a restore starts again, so that its reader learns which events remain.
-        incarnations = np.full(len(keys), snapshot.incarnation)
-        self._digests = cursors.compute_prefix_digests(*self._columns[:3], incarnations)
+        if previous is None or previous._snapshot.incarnation != snapshot.incarnation:
+            previous, index, sensors = self, EventIndex(), snapshot.field.find_changed_sensors(None)
+        else:
+            index, held = previous._index, previous._snapshot
+            sensors = np.union1d(
+                snapshot.field.find_changed_sensors(held.field),
+                snapshot.actions.find_changed_sensors(held.actions),
+            )
+        self._index: EventIndex = index.update_sensors(sensors, previous._list_entries, self._list_entries)
 
     def read_page(self, after: str | None, limit: int, radius_m: float, is_current: bool) -> views.EventPage:
-        start = 0 if after is None else cursors.find_position(self._digests, after)
-        stop = min(start + limit, event_count := self._columns.shape[1])
-        events = self._build_events(np.arange(start, stop), radius_m) if start < stop else []
-        (cursor,) = cursors.encode_cursors(self._digests, np.array([stop]))
-        return views.EventPage(events, cursor, stop < event_count, is_current, self._snapshot.incarnation)
+        index = self._index
+        start = 0 if after is None else cursors.find_position(index.take_digests, len(index), after)
+        stop = min(start + limit, len(index))
+        sensors = get_key_sensors(index.take_keys(np.arange(start, stop)))
+        events = self._build_events(sensors, start, stop, radius_m) if start < stop else []
+        (cursor,) = cursors.encode_cursors(index.take_digests, np.array([stop]))
+        return views.EventPage(events, cursor, stop < len(index), is_current, self._snapshot.incarnation)
 
     def list_sensor_events(self, sensor: int, radius_m: float) -> list[views.Event]:
-        return self._build_events(np.flatnonzero(self._columns[0] >> SENSOR_SHIFT == sensor), radius_m)
+        return self._build_events(np.array([sensor]), 0, len(self._index), radius_m)
 
-    def _build_events(self, positions: NDArray[np.intp], radius_m: float) -> list[views.Event]:
-        snapshot, columns = self._snapshot, self._columns[:, positions]
-        names, sensors, events = snapshot.field.sensor_names, columns[0] >> SENSOR_SHIFT, []
-        for (key, restore_index, _, sequence, time_s, source), group, district, site, cursor in zip(
-            columns.T.tolist(),
-            np.column_stack(find_groups(snapshot, columns[0], radius_m)).tolist(),
+    def _list_entries(self, sensors: NDArray[np.intp]) -> Entries:
+        events = _list_events(self._snapshot, sensors)
+        # A cursor from before a restore starts again, so that its reader learns which events remain.
+        incarnations = np.full(len(events.keys), self._snapshot.incarnation)
+        hashes = cursors.compute_event_hashes(
+            events.keys, events.restore_indexes, events.origins, incarnations
+        )
+        return Entries(events.build_index_keys(), hashes)
+
+    def _build_events(
+        self, sensors: NDArray[np.intp], start: int, stop: int, radius_m: float
+    ) -> list[views.Event]:
+        """Return the events of `sensors` with a position from `start` to before `stop`."""
+        snapshot, listed = self._snapshot, _list_events(self._snapshot, sensors)
+        order = np.argsort(index_keys := listed.build_index_keys(), kind="stable")
+        positions = self._index.find_positions(index_keys[order]) + count_earlier_equals(index_keys[order])
+        is_selected = (start <= positions) & (positions < stop)
+        order, positions = order[is_selected], positions[is_selected]
+        columns = listed.keys, listed.restore_indexes, listed.sequences, listed.times_s, listed.sources
+        names, sensors, events = snapshot.field.sensor_names, listed.keys[order] >> SENSOR_SHIFT, []
+        for (key, restore_index, sequence, time_s, source), group, district, site, cursor in zip(
+            np.column_stack([column[order] for column in columns]).tolist(),
+            np.column_stack(find_linked_groups(snapshot, listed.keys[order], radius_m)).tolist(),
             self._districts[sensors].tolist(),
             zip(*snapshot.sites.list_columns(sensors), strict=True),
-            cursors.encode_cursors(self._digests, positions + 1),
+            cursors.encode_cursors(self._index.take_digests, positions + 1),
             strict=True,
         ):
             alarm_id = alarm_keys.format_key(names, key, restore_index)
-            event_type, number, fields = self._describe_source(source)
+            event_type, number, fields = self._describe_source(source, listed.changes)
             group_id = None if key & SILENCE_BIT else alarm_keys.format_group_id(names, *group)
             origin = names[key >> SENSOR_SHIFT], snapshot.field.district_names[district], group_id, *site
             event_id = f"{alarm_id}/{event_type}/{number}"
@@ -92,14 +158,14 @@ class EventStream:
             )
         return events
 
-    def _describe_source(self, source: int) -> tuple[Any, int, dict[str, Any]]:
+    def _describe_source(self, source: int, changes: Rows) -> tuple[Any, int, dict[str, Any]]:
         """Return the event's type, the number in its ID, and the fields of that type."""
         if source < 0:
             action = self._snapshot.actions.read_action(~source)
             names = ("operator", "assignee", "work_order", "comment", "outcome")
             fields = {name: getattr(action.details, name) for name in names}
             return ActionKind(action.kind).name.lower(), action.entry, fields
-        change = AlarmEvent._make(self._snapshot.field.events[1][source].item())
+        change = AlarmEvent._make(changes[source].item())
         fields = {
             "start_s": change.start_s or None,
             "cause": Cause(change.cause).name.lower(),

@@ -54,7 +54,12 @@ def compute_points_m(
     snapshot: DispatchSnapshot, keys: Keys, stops_s: NDArray[np.uint32]
 ) -> NDArray[np.float64]:
     """Return the alarms' geocentric positions at `stops_s` as float64[n, 3], which are NaN if unknown."""
-    latitudes, longitudes = np.radians(snapshot.sites.get_degrees(keys >> SENSOR_SHIFT, stops_s))
+    return convert_degrees(snapshot.sites.get_degrees(keys >> SENSOR_SHIFT, stops_s))
+
+
+def convert_degrees(degrees: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the geocentric float64[n, 3] in meters of float64[2, n] latitudes and longitudes."""
+    latitudes, longitudes = np.radians(degrees)
     radii = np.cos(latitudes)
     points = radii * np.cos(longitudes), radii * np.sin(longitudes), np.sin(latitudes)
     return np.asarray(EARTH_RADIUS_M * np.column_stack(points))

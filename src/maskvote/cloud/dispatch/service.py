@@ -60,7 +60,9 @@ class DispatchService:
 
     def get_stream_version(self) -> object:
         """Return a value that changes with any input of EventStream."""
-        return self._event_change_count, self._state.log.commit_index, self.verdicts.change_count
+        state, names = self._state, ("fleet", "next_fleet", "sensor_names", "topology")
+        fleet = state.get_part_hashes(names), get_sites(state), state.log.incarnation_counter
+        return self._event_change_count, self.verdicts.change_count, fleet
 
     def _count_event_change(self, _: int) -> None:
         self._event_change_count += 1

@@ -1,6 +1,6 @@
 """The inputs of the dispatch views, so that a thread can build them while the node goes on."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple
 
@@ -36,6 +36,10 @@ class DispatchSnapshot:
     sites: SiteTable = SiteTable()  # noqa: RUF009
     actions: ActionTable = ActionTable()  # noqa: RUF009
     incarnation: int = 0  # the entry of the last restore after disk loss
+
+    def select_sensors(self, sensors: NDArray[np.integer]) -> "DispatchSnapshot":
+        """Return a snapshot with only the events of `sensors`, by ascending sensor. It has all actions."""
+        return replace(self, field=self.field.select_sensors(sensors))
 
     @cached_property
     def event_keys(self) -> Keys:

@@ -64,7 +64,7 @@ class VerdictWatcher:
 
     def handle_log_change(self) -> None:
         table = get_actions(self._state)
-        if table is not self._committed and (table.data or self._committed.data):
+        if table is not self._committed and (len(table.rows) or len(self._committed.rows)):
             self._committed = table
             indexes = table.find_latest_indexes(np.array(list(self._pending), np.int64)).tolist()
             pairs = zip(self._pending.items(), indexes, strict=True)
@@ -139,7 +139,7 @@ class VerdictWatcher:
         for batch in (verdicts, verdicts[:1]):
             with suppress(InputError):  # A limit on the labels must block neither this verdict nor others.
                 return Change(self._records.build_parts(batch))
-        return Change(self._committed.append_actions(verdicts[:1]).get_parts())
+        return Change(self._committed.build_parts(verdicts[:1]))
 
     def _end_proposal(self, _: int | Exception) -> None:
         self._is_proposing = False

@@ -13,8 +13,8 @@ from maskvote.field.labels import resolve_labels
 from maskvote.field.nights import AlarmState
 from maskvote.protocol.field_messages import MAX_TIME_S, LabelValue, Rows
 
-# With a time of 32 bits, an event's key fits the 63 bits of a page's cursor.
-SENSORS_PER_SECOND, KEYS_PER_SENSOR = 2**24, 2**7
+# Both cover their limits. With a time of 32 bits, an event's key fits the 63 bits of a page's cursor.
+SENSORS_PER_SECOND, KEYS_PER_SENSOR = 2**21, 2**10
 
 
 class OrderedEvents(NamedTuple):
@@ -26,13 +26,18 @@ class OrderedEvents(NamedTuple):
 
 def order_alarm_events(snapshot: FieldSnapshot) -> OrderedEvents:
     """Order the events by time, and then by sensor. Each sensor's stay in order, whatever clocks said."""
-    sensors, events = snapshot.events
-    order = np.lexsort((events["sequence"], sensors))
-    times_s = np.maximum.accumulate(sensors[order] << 32 | events["logged_s"][order]) & MAX_TIME_S
-    keys = (times_s * SENSORS_PER_SECOND + sensors[order]) * KEYS_PER_SENSOR
+    order, times_s = order_by_sensor(snapshot)
+    keys = (times_s * SENSORS_PER_SECOND + snapshot.events[0][order]) * KEYS_PER_SENSOR
     by_key, positions = np.argsort(keys, kind="stable"), np.arange(len(keys))
     # Equal keys become consecutive ones.
     return OrderedEvents(order[by_key], np.maximum.accumulate(keys[by_key] - positions) + positions)
+
+
+def order_by_sensor(snapshot: FieldSnapshot) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+    """Return the indexes of `snapshot.events` by sensor and sequence, and their non-decreasing times."""
+    sensors, events = snapshot.events
+    order = np.argsort(sensors << 32 | events["sequence"], kind="stable")
+    return order, np.maximum.accumulate(sensors[order] << 32 | events["logged_s"][order]) & MAX_TIME_S
 
 
 def sort_alarm_events(snapshot: FieldSnapshot) -> NDArray[np.intp]:

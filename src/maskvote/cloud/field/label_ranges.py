@@ -4,8 +4,9 @@ import threading
 
 import numpy as np
 
+from maskvote.cloud.state.part_chunks import are_rows_extended
 from maskvote.field.labels import get_label_values
-from maskvote.protocol.field_messages import Rows
+from maskvote.protocol.field_messages import LABEL_ROW, Rows
 
 BLOCK_ROW_COUNT = 2**16
 RANGE_ROW = np.dtype([("sensor", "<u4"), ("entry", "<u4")])
@@ -14,17 +15,26 @@ _NUMBERED_ROW = np.dtype([("sensor", "<u4"), ("start_s", "<u4"), ("end_s", "<u4"
 
 
 class LabelRangeCache:
-    """Threads share the result for one table, since a full one takes seconds and the dashboard polls."""
+    """A full table takes seconds and the dashboard polls, so only the sensors with new rows are resolved."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._cached: tuple[Rows, Rows] | None = None
+        self._cached: tuple[Rows, Rows] = np.zeros(0, LABEL_ROW), np.zeros(0, RANGE_ROW)
 
     def get_ranges(self, labels: Rows) -> Rows:
         with self._lock:
-            if self._cached is None or self._cached[0] is not labels:
-                self._cached = labels, compute_label_ranges(labels)
-            return self._cached[1]
+            held, ranges = self._cached
+            if len(held) and are_rows_extended(labels, held) and len(labels) < len(held):
+                return compute_label_ranges(labels)  # A later snapshot has overtaken this one.
+            if not are_rows_extended(held, labels):
+                ranges = compute_label_ranges(labels)
+            elif len(sensors := labels["sensor"][len(held) :]):
+                is_changed = np.bincount(sensors, minlength=int(sensors.max()) + 2) > 0
+                kept = ranges.compress(~is_changed.take(ranges["sensor"], mode="clip"))
+                added = compute_label_ranges(labels.compress(is_changed.take(labels["sensor"], mode="clip")))
+                ranges = np.concatenate([kept.view(np.uint64), added.view(np.uint64)]).view(RANGE_ROW)
+            self._cached = labels, ranges
+            return ranges
 
 
 def compute_label_ranges(labels: Rows) -> Rows:

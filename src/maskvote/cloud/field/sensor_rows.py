@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from maskvote.cloud.field.tables import ChunkedTable
 from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.part_chunks import are_chunks_extended
 from maskvote.protocol.field_messages import Rows
 
 
@@ -23,6 +24,7 @@ class SensorRowIndex:
         self._state, self._table = state, table
         self._chunks: dict[bytes, _Chunk] = {}  # by the part's hash, in the table's order
         self._latest_entries = np.zeros(0, np.uint32)
+        self._data: list[bytes] = []
         self._commit_index = -1
 
     def get_latest_entries(self) -> NDArray[np.uint32]:
@@ -50,8 +52,12 @@ class SensorRowIndex:
         if list(names) == list(held) and len(self._latest_entries) >= sensor_count:
             return
         self._chunks = {key: held.get(key) or self._index_part(name) for key, name in names.items()}
-        self._latest_entries = np.zeros(sensor_count + sensor_count // 8, np.uint32)
-        for chunk in self._chunks.values():
+        held_data, self._data = self._data, list(map(log.get_part, names.values()))
+        if len(self._latest_entries) >= sensor_count and are_chunks_extended(held_data, self._data):
+            self._latest_entries = self._latest_entries.copy()  # Snapshots hold the earlier array.
+        else:
+            self._latest_entries, held = np.zeros(sensor_count + sensor_count // 8, np.uint32), {}
+        for chunk in (chunk for key, chunk in self._chunks.items() if key not in held):
             np.maximum.at(self._latest_entries, chunk.keys & 0xFFFFFFFF, chunk.rows["entry"].copy())
 
     def _index_part(self, name: str) -> _Chunk:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.part_chunks import JoinedChunks
 from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, NightCalendar, load_calendar, parse_time_zone
 from maskvote.field.nights import DEFAULT_RULE, AlarmRule
 from maskvote.field.operating_point import DEFAULT_FALSE_ALARMS_PER_1000
@@ -68,9 +69,13 @@ class ChunkedTable:
 
     def read_rows(self, state: ClusterState) -> Rows:
         parts = self.list_parts(state)
-        return state.compute_cached(
-            self.name, parts, lambda: np.frombuffer(b"".join(map(state.log.get_part, parts)), self.row_type)
-        )
+
+        def join_chunks() -> tuple[JoinedChunks, Rows]:
+            previous = state.get_outdated_value(self.name)
+            joined = JoinedChunks(list(map(state.log.get_part, parts)), previous and previous[0])
+            return joined, joined.data.view(self.row_type)
+
+        return state.compute_cached(self.name, parts, join_chunks)[1]
 
     def append_rows(self, state: ClusterState, rows: Rows, kept: Rows | None = None) -> dict[str, object]:
         """Return the parts with which the next entry adds `rows`. `kept` replaces all earlier rows."""

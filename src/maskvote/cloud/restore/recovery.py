@@ -13,7 +13,6 @@ from maskvote.cloud.commands.apply import (
     build_command_change,
     build_command_parts,
     build_command_record,
-    get_operations,
 )
 from maskvote.cloud.commands.nodes import adopt_cloud_registry
 from maskvote.cloud.commands.restore import build_recovered_releases
@@ -24,6 +23,7 @@ from maskvote.cloud.restore.revocation_adoption import adopt_revocations, amend_
 from maskvote.cloud.rounds.proposer import DoneCallback
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState, build_version_change
+from maskvote.cloud.state.command_index import find_command_index
 from maskvote.cloud.state.operators import CloudRegistry, Operator
 from maskvote.cloud.state.records import encode_change
 from maskvote.consensus.backup import VerifiedBackup
@@ -217,7 +217,7 @@ class Recoverer:
             self._check_sessions()
 
     def find_entry_index(self, command_id: str) -> int | None:
-        return get_operations(self._state).command_indexes.get(command_id)
+        return find_command_index(self._state, command_id)
 
     def _await_second_node(self, index: int, deadline_s: float, on_done: DoneCallback) -> None:
         """No ordinary ballot could recover the entry, so a second node must know that it is committed."""

@@ -180,7 +180,7 @@ class ClusterState:
     @property
     def name_table(self) -> NameTable:
         def decode_table() -> NameTable:
-            return NameTable(self.log.get_part(SENSOR_NAMES_PART), self._get_outdated_value("name_table"))
+            return NameTable(self.log.get_part(SENSOR_NAMES_PART), self.get_outdated_value("name_table"))
 
         return self.compute_cached("name_table", [SENSOR_NAMES_PART], decode_table)
 
@@ -271,11 +271,11 @@ class ClusterState:
         name = "cohort_index" if key == self.cohort.plan.key else "review_index"
 
         def update_index() -> CohortIndex:
-            return CohortIndex(key, self.sensor_cells, self._get_outdated_value(name))
+            return CohortIndex(key, self.sensor_cells, self.get_outdated_value(name))
 
         return self.compute_cached(name, [PLAN_PART, "fleet"], update_index)
 
-    def _get_outdated_value(self, name: str) -> Any:
+    def get_outdated_value(self, name: str) -> Any:
         """Return what `compute_cached` is about to replace, or None."""
         return self._cache[name][1] if name in self._cache else None
 

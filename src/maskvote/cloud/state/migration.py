@@ -30,7 +30,7 @@ PART_FORMATS = {
     "next_fleet": 1,
     "next_parameters": 1,
     "open_round": 2,
-    "operations": 1,
+    "operations": 2,  # From this format on, earlier commands' IDs and actions may be in further parts.
     "pair_keys": 1,
     "parameters": 1,
     "release_jobs": 1,
@@ -88,6 +88,7 @@ _UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
     "pair_keys": lambda *_: {},  # The leader fills it: pair_keys.start_key_migration.
     "next_parameters": lambda parts, _: parts["parameters"],
     "open_round": _add_wait_time,
+    "operations": lambda parts, _: parts["operations"],
     "retired_shared_clips": lambda *_: b"",
     "release_jobs": lambda *_: [],
     "releases": _find_releases,

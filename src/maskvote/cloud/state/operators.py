@@ -62,7 +62,7 @@ class CloudRegistry(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Operations(msgspec.Struct, frozen=True):
-    """`command_indexes` maps the ID of each committed command to its entry index, oldest first.
+    """`command_indexes` maps the latest commands' IDs to their entries, oldest first (command_index.py).
 
     `revocation_index` is None until the first command, and in a log of release 0.2.0 or earlier.
     """

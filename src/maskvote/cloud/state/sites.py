@@ -75,6 +75,15 @@ class SiteTable:
         units = np.stack([rows["latitude"], rows["longitude"]])
         return np.where(units.any(axis=0), units / UNITS_PER_DEGREE, np.nan)
 
+    def list_all_positions(self) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
+        """Return the sensor of each known current or former position, and its degrees as float64[2, n]."""
+        rows, moves = np.frombuffer(self.data, SITE_ROW), np.frombuffer(self.moves, MOVE_ROW)
+        units = np.stack([np.append(rows[name], moves[name]) for name in ("latitude", "longitude")])
+        is_known = units.any(axis=0)
+        return np.append(np.arange(len(rows)), moves["sensor"])[is_known], units[
+            :, is_known
+        ] / UNITS_PER_DEGREE
+
     def list_columns(self, sensors: NDArray[np.integer]) -> SiteLists:
         rows, degrees, texts = self.take_rows(sensors), self.get_degrees(sensors), self.texts
         latitudes, longitudes = np.where(np.isnan(degrees), np.array(None), degrees).tolist()

@@ -10,10 +10,10 @@ from maskvote.cloud.commands.apply import (
     RepeatedCommandError,
     build_command_change,
     build_command_record,
-    get_operations,
 )
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.reports.backup_pages import extend_pages_hash
+from maskvote.cloud.state.command_index import find_command_index
 from maskvote.cloud.state.commands import Command, CommandRequest, DispatchCommand, RevokeGateways
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.storage import DamagedEntryError
@@ -50,7 +50,7 @@ def prepare_dispatch(node: CloudNode, request: CommandRequest) -> PreparedComman
     command, dispatch = request.command, node.dispatch
     if (
         not isinstance(command, DispatchCommand)
-        or request.command_id in get_operations(node.state).command_indexes
+        or find_command_index(node.state, request.command_id) is not None
     ):
         return None
     context, find_keys = dispatch.plan_command(command, FIRST_OPERATOR.name)
