@@ -50,14 +50,14 @@ def time_command(*arguments: object) -> float:
     return time.perf_counter() - start_s
 
 
-def time_dashboard(client: ApiClient) -> dict[str, float]:
+def time_dashboard(client: ApiClient, alarm_id: str = "S1-1") -> dict[str, float]:
     timings = {}
     with DashboardRelay(client, 0) as relay:
         for name, fetch, expected in (
             ("alarm page", lambda: relay.fetch_alarm_page({}), b'id="alarm-table"'),
             ("sensor page", lambda: relay.fetch_sensor_page("S1"), b"cast iron"),
             ("cluster page", relay.fetch_page, b'id="evaluation"'),
-            ("alarms.csv download", lambda: relay.fetch_download("alarms"), b"S1-1"),
+            ("alarms.csv download", lambda: relay.fetch_download("alarms", {}), alarm_id.encode()),
         ):
             start_s = time.perf_counter()
             is_complete = expected in fetch()
@@ -164,32 +164,24 @@ def measure_cluster(
     return timings
 
 
+def create_cluster(directory: Path, sensor_count: int, district_count: int, *options: object) -> Path:
+    example, cluster = directory / "example", directory / "cluster"
+    time_command("example", example, "--sensors", 20, "--districts", 3)
+    districts = np.arange(sensor_count) * district_count // sensor_count
+    rows = "".join(map(format_fleet_row, range(sensor_count), districts.tolist()))
+    (example / "fleet.csv").write_text(f"sensor_id,district_id,latitude,longitude,address,material\n{rows}")
+    settings = ("--width", 8, "--time-zone", "UTC", "--gateway-duty-cycle", 1, *options)
+    time_command("init", example / "fleet.csv", example / "trusted/labels.csv", "-o", cluster, *settings)
+    return cluster
+
+
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"sensors": 1_000_000, "districts": 200, "alarms": 20_000, "rows": 100_000}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
-    districts = np.arange(options.sensors) * options.districts // options.sensors
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        example, cluster = Path(temporary_directory, "example"), Path(temporary_directory, "cluster")
-        time_command("example", example, "--sensors", 20, "--districts", 3)
-        rows = "".join(map(format_fleet_row, range(options.sensors), districts.tolist()))
-        (example / "fleet.csv").write_text(
-            f"sensor_id,district_id,latitude,longitude,address,material\n{rows}"
-        )
-        time_command(
-            "init",
-            example / "fleet.csv",
-            example / "trusted/labels.csv",
-            "-o",
-            cluster,
-            "--width",
-            8,
-            "--time-zone",
-            "UTC",
-            "--gateway-duty-cycle",
-            1,
-        )
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = create_cluster(Path(directory), options.sensors, options.districts)
         for index in range(3):
             store_reports(cluster / f"nodes/cloud-{index}/state", options.sensors, options.alarms)
         with local_cluster.run_processes(local_cluster.list_node_jobs(cluster), cluster / "run"):
