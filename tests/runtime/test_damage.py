@@ -96,19 +96,7 @@ def test_scrubbing_finds_old_and_new_damage_across_batches(store):
     assert found == [("large", 7), ("rows", 1)]
 
 
-@pytest.mark.parametrize(
-    "batch_count",
-    [
-        1,
-        2000,
-        5000,
-        pytest.param(
-            7000,
-            id="pass_of_350_s",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("batch_count", [1, 2000, 5000, pytest.param(7000, id="pass_of_350_s"), 40_000])
 def test_damage_is_found_within_the_interval_however_long_a_pass_takes(store, batch_count):
     starts_s, ends_s = [], []
 

@@ -22,10 +22,11 @@ def start_scrubbing(
     """Call `handle_damage(table, key)` for each damaged row, in every pass until it is rewritten or deleted.
 
     The first pass starts at once. A pass reads the file from the medium and then verifies its rows, each at
-    20 MiB/s at most. Invariant: damage is found within the interval, if a pass takes at most half of it.
+    20 MiB/s, or as much faster as its deadline requires. Invariant: damage is found within the interval, if
+    the medium and the event loop can do a pass in half of it.
     """
 
-    def verify_batch(start: RowId, pass_start_s: float) -> None:
+    def verify_batch(start: RowId, pass_start_s: float, batch_count: int, expected_count: int) -> None:
         damaged_rows, next_row = host.store.verify_rows(start, BATCH_SIZE_BYTES)
         for table, key in damaged_rows:
             record_damage(host, table, key)
@@ -33,15 +34,21 @@ def start_scrubbing(
                 repair_format_row(host.store, key)
             elif (table, key) != LOST_COMMITS_ROW:  # The node catches up, as it does from an old disk.
                 handle_damage(table, key)
-        if next_row is not None:
-            host.background.call_later(BATCH_INTERVAL_S, lambda: verify_batch(next_row, pass_start_s))
-            return
         # Damage can follow its read at the start of one pass, and be verified at the end of the next.
+        max_duration_s = (pass_interval_s or host.scrub_interval_s) / (2 * PASS_DURATION_MARGIN)
         duration_s = host.clock.get_time_s() - pass_start_s
-        delay_s = (pass_interval_s or host.scrub_interval_s) - 2 * PASS_DURATION_MARGIN * duration_s
-        host.background.call_later(max(delay_s, BATCH_INTERVAL_S), start_pass)
+        if next_row is None:
+            delay_s = 2 * PASS_DURATION_MARGIN * (max_duration_s - duration_s)
+            host.background.call_later(max(delay_s, BATCH_INTERVAL_S), lambda: start_pass(batch_count))
+            return
+        due_s = max_duration_s * min(1, batch_count / expected_count)
+        host.background.call_later(
+            min(max(0, due_s - duration_s), BATCH_INTERVAL_S),
+            lambda: verify_batch(next_row, pass_start_s, batch_count + 1, expected_count),
+        )
 
-    def start_pass() -> None:
-        verify_batch(FIRST_ROW, host.clock.get_time_s())
+    def start_pass(expected_count: int = 1) -> None:
+        """`expected_count` is the previous pass's number of batches."""
+        verify_batch(FIRST_ROW, host.clock.get_time_s(), 1, expected_count)
 
     host.background.call_later(0, start_pass)
