@@ -5,13 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from maskvote.cloud.api import event_reads
-from maskvote.cloud.api.queries import list_commands
+from maskvote.cloud.api import event_reads, queries
 from maskvote.cloud.commands import label_import
 from maskvote.cloud.commands.apply import RepeatedCommandError, build_command_change, get_operations
 from maskvote.cloud.field import update_scheduler
 from maskvote.cloud.field.tables import LABELS
+from maskvote.cloud.rounds.pauses import _was_round_resumed
 from maskvote.cloud.state import command_index, commands, part_chunks
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.operators import ROOT_OPERATOR
 from maskvote.consensus import reader
 from maskvote.protocol.field_messages import LabelValue
@@ -77,7 +78,7 @@ def test_archived_commands_apply_once_and_stay_in_the_audit_trail(monkeypatch):
         indexes |= get_operations(cluster.state).command_indexes
     state = cluster.state
     assert len(get_operations(state).command_indexes) <= 3 and len(indexes) >= 14
-    assert [(row.command_id, row.entry_index) for row in asyncio.run(list_commands(state, 99))] == [
+    assert [(row.command_id, row.entry_index) for row in asyncio.run(queries.list_commands(state, 99))] == [
         *indexes.items()
     ]
     for command_id, index in indexes.items():
@@ -85,3 +86,37 @@ def test_archived_commands_apply_once_and_stay_in_the_audit_trail(monkeypatch):
         with pytest.raises(RepeatedCommandError, match=f"in entry {index}$"):
             build_command_change(state, cluster.leader.anchor, ROOT_OPERATOR, request, 0)
     assert command_index.find_command_index(state, next(iter(indexes))[:-1]) is None
+
+
+def test_a_repeated_scan_of_the_log_reads_no_routine_command_again(monkeypatch):
+    cluster = DispatchCluster()
+    cluster.report_nights(0, "LLL")
+    for index in range(8):
+        cluster.run_action(commands.AssignAlarms, "0-1", assignee=f"crew {index}")
+    state, actions = cluster.state, []
+
+    def read_views():
+        votes = asyncio.run(queries.trace_votes(state, state.sensor_names[0], 99))
+        return votes, asyncio.run(queries.list_versions(state, 99))
+
+    def get_record(index):
+        record = ClusterState.get_record(state, index)
+        actions.append(record.command and record.command.action)
+        return record
+
+    expected = read_views()
+    monkeypatch.setattr(state, "get_record", get_record)
+    assert read_views() == expected and actions and "assign_alarms" not in actions
+
+
+def test_a_boot_searches_only_the_recent_entries_for_a_resume_command(monkeypatch):
+    cluster, indexes = DispatchCluster(), []
+    cluster.report_nights(0, "LLL")
+    log = cluster.leader.log
+    log.retained_entry_count = 4
+    for index in range(20):
+        cluster.run_action(commands.AssignAlarms, "0-1", assignee=f"crew {index}")
+    get_record = log.get_intact_record
+    monkeypatch.setattr(log, "get_intact_record", lambda index: indexes.append(index) or get_record(index))
+    assert not _was_round_resumed(cluster.state)
+    assert 0 < len(indexes) < 10

@@ -82,7 +82,7 @@ class LogReader:
 
     def list_indexes(self) -> Sequence[int]:
         """Return the ascending indexes of the committed entries that the log retains."""
-        return list(self._snapshot.hashes)
+        return self._snapshot.indexes
 
     def get_record(self, index: int) -> bytes | None:
         """Return a committed record, or None if compaction or a restore dropped it. May raise

@@ -6,6 +6,8 @@ and the disk lacks, and compaction is an entry that names less (journal/snapshot
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import cached_property
+from itertools import takewhile
 from typing import NamedTuple
 
 import msgspec
@@ -59,6 +61,14 @@ class Snapshot:
         """Return whether this log is behind the backup `saved`. A log without entries may have lost any."""
         return self.head.index == 0 or saved.head.index > self.head.index
 
+    @cached_property
+    def indexes(self) -> list[int]:
+        return list(self.hashes)
+
+    def list_indexes_from(self, start: int) -> list[int]:
+        """Return the ascending indexes from `start` on, without reading the earlier ones."""
+        return list(takewhile(lambda index: index >= start, reversed(self.hashes)))[::-1]
+
     def list_missing_indexes(self, links: Mapping[int, Link]) -> list[int]:
         return [index for index, expected in self.hashes.items() if not _is_match(links.get(index), expected)]
 
@@ -76,18 +86,24 @@ def read_manifest(entry: Entry, parts: Mapping[bytes, bytes]) -> Manifest:
     return Manifest() if data is None else msgspec.msgpack.decode(data, type=Manifest)
 
 
-def trace_snapshot(head: Entry, parts: Mapping[bytes, bytes], links: Mapping[int, Link]) -> Snapshot:
-    """Follow the hash chain back from `head`. `parts` are by hash, and `links` are the entries at hand."""
-    manifest = read_manifest(head, parts)
-    hashes = manifest.listed | {head.index: head.hash}
+def trace_snapshot(
+    head: Entry, parts: Mapping[bytes, bytes], links: Mapping[int, Link], manifest: Manifest | None = None
+) -> Snapshot:
+    """Follow the hash chain back from `head`. `parts` are by hash, and `links` are the entries at hand.
+
+    `manifest` is that of `head`, if it is already decoded.
+    """
+    manifest, chain = manifest or read_manifest(head, parts), {head.index: head.hash}
     index, expected_hash = head.parent_index, head.parent_hash
     while index >= manifest.chain_index:
-        hashes[index] = expected_hash
+        chain[index] = expected_hash
         if _is_match(links.get(index), expected_hash):
             _, index, expected_hash = links[index]
         else:
             index, expected_hash = index - 1, UNKNOWN_HASH
-    return Snapshot(head, manifest, dict(sorted(hashes.items())))
+    hashes = manifest.listed | dict(reversed(chain.items()))
+    is_sorted = (indexes := list(hashes)) == sorted(indexes)  # It is, unless a backup was edited.
+    return Snapshot(head, manifest, hashes if is_sorted else dict(sorted(hashes.items())))
 
 
 def compact_manifest(
@@ -98,15 +114,12 @@ def compact_manifest(
     The latest `retained_count` entries and the permanent ones stay.
     """
     manifest, batch_size = snapshot.manifest, -(-retained_count // COMPACTION_BATCH_DIVISOR)
-    unexamined = [index for index in snapshot.hashes if index >= manifest.examined_index]
+    unexamined = snapshot.list_indexes_from(manifest.examined_index)
     if len(unexamined) < retained_count + batch_size:
         return manifest, []
     dropped = {index for index in unexamined[:batch_size] if not is_permanent(index)}
-    chain_index = max(manifest.chain_index, unexamined[batch_size])
-    listed = {
-        index: value
-        for index, value in snapshot.hashes.items()
-        if index < chain_index and index not in dropped
-    }
+    chain_index, listed = max(manifest.chain_index, unexamined[batch_size]), snapshot.hashes.copy()
+    for index in dropped.union(snapshot.list_indexes_from(chain_index)):
+        del listed[index]
     changes = {"chain_index": chain_index, "examined_index": unexamined[batch_size], "listed": listed}
     return msgspec.structs.replace(manifest, **changes), sorted(dropped)

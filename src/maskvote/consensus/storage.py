@@ -98,6 +98,7 @@ class LogStorage:
         self._load_accepted()
         self.snapshot = trace_snapshot(genesis, genesis_parts, self.links)
         self.committed = genesis
+        self._last_manifest: tuple[bytes, Manifest] | None = None  # with its entry's hash
         self.damaged_indexes: set[int] = set()
         self.incomplete_index: int | None = None
         self._load_committed()
@@ -151,7 +152,7 @@ class LogStorage:
 
     def trace_snapshot(self, head: Entry) -> Snapshot:
         """Return the snapshot of an entry whose parts are held."""
-        return trace_snapshot(head, self.parts, self.links)
+        return trace_snapshot(head, self.parts, self.links, self.get_manifest(head))
 
     def _set_snapshot(self, snapshot: Snapshot) -> None:
         self.snapshot, self.committed = snapshot, snapshot.head
@@ -162,7 +163,12 @@ class LogStorage:
         return select_layers(entry.part_hashes, MANIFEST_PART) == own_layers
 
     def get_manifest(self, entry: Entry) -> Manifest:
-        return self.snapshot.manifest if self._has_same_manifest(entry) else read_manifest(entry, self.parts)
+        """It lists every command, so it is decoded only once between an entry's acceptance and its commit."""
+        if self._has_same_manifest(entry):
+            return self.snapshot.manifest
+        if self._last_manifest is None or self._last_manifest[0] != entry.hash:
+            self._last_manifest = entry.hash, read_manifest(entry, self.parts)
+        return self._last_manifest[1]
 
     def contradicts_entry(self, index: int, entry_hash: bytes) -> bool:
         """Return whether this node has committed another entry at `index`."""
@@ -261,11 +267,7 @@ class LogStorage:
             hashes = self.snapshot.hashes | {entry.index: entry.hash}
             self.snapshot, self.committed = Snapshot(entry, self.snapshot.manifest, hashes), entry
         else:
-            self._set_snapshot(self.trace_snapshot(entry))
-            for index in self.links.keys() - self.snapshot.hashes.keys():
-                if index < entry.index:
-                    del self.links[index]
-                    self._store.delete(ENTRY_TABLE, index, index + 1)
+            self._replace_snapshot(self.trace_snapshot(entry))
         if self.accepted_header is not None and self.accepted_header.index <= entry.index:
             self.accepted = self.accepted_header = None
             self._store.delete(STATE_TABLE, ACCEPTED_KEY, ACCEPTED_KEY + 1)
@@ -273,6 +275,28 @@ class LogStorage:
             self.incomplete_index = None
         self._host.record_event("log_committed", index=entry.index, hash=entry.hash)
         self._recover_accepted()
+
+    def _replace_snapshot(self, snapshot: Snapshot) -> None:
+        """Invariant: a child entry of the same incarnation changes only what compaction has not examined."""
+        held, hashes = self.snapshot, snapshot.hashes
+        is_child = snapshot.head.parent_hash == held.head.hash
+        if is_child and snapshot.manifest.restore_ballot == held.manifest.restore_ballot:
+            indexes = {*held.list_indexes_from(held.manifest.examined_index), *self.damaged_indexes}
+            recent = Snapshot(
+                snapshot.head, snapshot.manifest, {i: hashes[i] for i in indexes if i in hashes}
+            )
+            self.snapshot, self.committed = snapshot, snapshot.head
+            self.damaged_indexes = set(recent.list_missing_indexes(self.links))
+            self._delete_entries(indexes - recent.hashes.keys())
+        else:
+            self._set_snapshot(snapshot)
+        if len(self.links) + len(self.damaged_indexes) > len(hashes):
+            self._delete_entries(self.links.keys() - hashes.keys())
+
+    def _delete_entries(self, indexes: set[int]) -> None:
+        for index in indexes:
+            if index < self.committed.index and self.links.pop(index, None) is not None:
+                self._store.delete(ENTRY_TABLE, index, index + 1)
 
     def _recover_accepted(self) -> None:
         """Hold the entry again once it is complete, since it may be the only copy that the witnesses name."""

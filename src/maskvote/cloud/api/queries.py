@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from bisect import bisect
 from collections.abc import AsyncIterator, Callable
 
 import numpy as np
@@ -14,6 +15,7 @@ from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.rounds.releaser import APPROVAL_NOTE, STAGED_NOTE
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.command_index import find_command_index, iterate_commands
+from maskvote.cloud.state.routine_entries import classify_record, iterate_unskipped_indexes
 from maskvote.cloud.state.version_archive import iterate_archived_versions
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips
@@ -56,9 +58,10 @@ async def read_record(state: ClusterState, index: int) -> EntryRecord | None:
 
 
 async def scan_records(state: ClusterState) -> AsyncIterator[EntryRecord]:
-    """Yield the committed records, newest first."""
-    async for index in iterate_in_slices(reversed(state.log.list_indexes())):
+    """Yield the committed records, newest first. It may omit those that have only a routine command."""
+    async for index in iterate_in_slices(iterate_unskipped_indexes(state)):
         if (record := await read_record(state, index)) is not None:
+            classify_record(state, index, record)
             yield record
 
 
@@ -278,13 +281,14 @@ async def trace_votes(
     index, rows = int(find_sensors(state, [name])[0]), list[views.VoteRow]()
     outcomes: dict[int, str] = {}
     # An uncounted vote is recorded with or after its round, so any later entry that is gone may have held it.
-    default_outcome, next_index = "none", state.log.commit_index + 1
-    async for entry_index in iterate_in_slices(reversed(state.log.list_indexes())):
-        if (record := await read_record(state, entry_index)) is None:
-            continue
-        if entry_index + 1 < next_index:
+    default_outcome, indexes = "none", state.log.list_indexes()
+    async for entry_index in iterate_in_slices(iterate_unskipped_indexes(state)):
+        record = await read_record(state, entry_index)
+        if record is None or len(indexes) - bisect(indexes, entry_index) < indexes[-1] - entry_index:
             default_outcome = "unknown"
-        next_index = entry_index
+        if record is None:
+            continue
+        classify_record(state, entry_index, record)
         for vote in record.uncounted:
             # "lost" says only that one gateway lacks the vote, whether before or after its holder's report.
             if vote.sensor_index == index and outcomes.get(vote.round_number) != "late":
