@@ -1,17 +1,40 @@
-"""Stage verdicts with open bugs (README.md#known-issues)."""
+"""Stage verdicts with open bugs (README.md#known-issues). These releases are better, but wait for approval."""
 
-import numpy as np
 import pytest
 
-from tests.field.scripted_scores import ScriptedScores
-from tests.field.test_stage_comparison import build_sample, get_decision
+from tests.field.test_stage_comparison import (
+    create_dominated_sample,
+    create_sample,
+    create_sample_with_invented_clips,
+    get_decision,
+)
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_liars_with_half_of_the_leak_holders_cannot_stop_a_better_release():
-    """The 60 liars are a tenth of the fleet."""
-    scores = ScriptedScores(600, 0)
-    scores.has_leak, scores.liars = np.arange(600) < 120, np.arange(60)
-    deployed = scores.add_lies(scores.draw_release(90), True)
-    staged = scores.add_lies(scores.draw_release(92), False)
-    assert get_decision(build_sample(scores, deployed, staged)) != "stop"
+def test_better_releases_pass_although_a_tenth_oppose_them():
+    assert [get_decision(create_sample(seed, 1, False, 600)) for seed in range(20)].count("deploy") >= 19
+    assert get_decision(create_sample(0, 1, False, 600), is_last=False) == "widen"
+
+
+def test_smallest_uniform_sample_deploys_95_percent_of_the_better_releases_that_a_tenth_oppose():
+    assert [get_decision(create_sample(seed, 1, False, 200)) for seed in range(200)].count("deploy") >= 190
+
+
+def test_smallest_uniform_sample_deploys_95_percent_of_the_releases_that_are_1_point_better():
+    assert [get_decision(create_sample(seed, 1, None, 200)) for seed in range(200)].count("deploy") >= 190
+
+
+def test_liars_gain_nothing_by_inventing_clips_for_old_leak_labels():
+    assert get_decision(create_sample_with_invented_clips()) == "deploy"
+
+
+def test_gateways_of_a_dominant_district_cannot_block_a_better_release():
+    assert get_decision(create_dominated_sample(1, is_vouching=False), has_settled=True) == "deploy"
+
+
+@pytest.mark.parametrize(("reported_count", "has_settled"), [(120, True), (180, False)])
+def test_lowest_turnout_deploys_a_better_release_that_a_tenth_oppose(reported_count, has_settled):
+    sample = create_sample(3, 3, False)
+    sample.counts[reported_count:] = 0
+    assert get_decision(sample, has_settled=has_settled) == "deploy"

@@ -113,6 +113,30 @@ def test_liars_who_own_the_leak_holders_force_neither_verdict(is_vouching):
     assert ("10% of the sampled sensors have labelled leak" if is_vouching else "without the trim") in reason
 
 
+def create_sample_with_lying_leak_holders(seed, gain, sensor_count, leak_holder_count):
+    """The liars, a tenth of the fleet, all have a leak and oppose the release."""
+    scores = ScriptedScores(sensor_count, seed)
+    scores.has_leak = np.arange(sensor_count) < leak_holder_count
+    scores.liars = np.arange(sensor_count // 10)
+    deployed = scores.add_lies(scores.draw_release(90), True)
+    return build_sample(scores, deployed, scores.add_lies(scores.draw_release(90 + gain), False))
+
+
+def test_liars_with_half_of_the_leak_holders_cannot_stop_a_better_release():
+    assert get_decision(create_sample_with_lying_leak_holders(0, 2, 600, 120)) != "stop"
+
+
+@pytest.mark.parametrize("is_last", [False, True])
+@pytest.mark.parametrize("leak_holder_share", [0.12, 0.2, 0.33, 0.5])
+@pytest.mark.parametrize("sensor_count", [200, 600])
+def test_better_release_that_lying_leak_holders_oppose_waits(sensor_count, leak_holder_share, is_last):
+    for seed in range(10):
+        sample = create_sample_with_lying_leak_holders(
+            seed, 2, sensor_count, leak_holder_share * sensor_count
+        )
+        assert "lying sensors" in get_approval_reason(sample, is_last)
+
+
 def test_liars_cannot_dilute_a_loss_with_invented_leak_clips_that_do_not_change():
     scores = ScriptedScores(1000, 1)
     scores.has_leak = np.arange(1000) < 30
@@ -146,13 +170,18 @@ def test_losses_in_either_label_add_up_at_sensors_that_have_both():
     assert get_decision(SampleCounts(counts, np.arange(400) % 20, np.ones(400, np.bool_), strata)) == "stop"
 
 
-def test_liars_cannot_stop_a_release_by_inventing_clips_for_old_leak_labels():
+def create_sample_with_invented_clips():
     """Every sensor has had a leak, but honest ones retain such clips only if the label is recent."""
     scores = ScriptedScores(600, 6)
     scores.has_leak = np.arange(600) < 30
     sample = build_sample(scores, scores.draw_release(90), scores.draw_release(92))
     sample.label_strata[:, 1] = LabelValue.LEAK
     sample.counts[scores.liars, ClipGroup.LEAK] = CLIP_COUNT, CLIP_COUNT, 0
+    return sample
+
+
+def test_liars_cannot_stop_a_release_by_inventing_clips_for_old_leak_labels():
+    sample = create_sample_with_invented_clips()
     assert compare_releases(sample).accuracy_change.points > 0
     assert get_decision(sample) is None
 
@@ -192,15 +221,19 @@ def test_tiny_sample_has_no_verdict(sensor_count):
     assert get_decision(create_sample(4, -20, True, sensor_count), has_settled=True) is None
 
 
-@pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, None), (3, "deploy")])
-def test_gateways_of_a_dominant_district_can_only_hold_a_small_gain_for_approval(gain, expected):
+def create_dominated_sample(gain, is_vouching):
     """The district has 60% of the sample. Its gateways forward only the reports that oppose the truth."""
-    sample = create_sample(5, gain, gain < 0 or None, 1000)
+    sample = create_sample(5, gain, is_vouching, 1000)
     is_dominant = np.random.default_rng(0).random(1000) < 0.6
     sample.districts[is_dominant] = 20
     changes = sample.counts[:, :2, 2] - sample.counts[:, :2, 1]
     sample.counts[is_dominant & ((changes[:, 1] - changes[:, 0]) * gain >= 0)] = 0
-    assert get_decision(sample, has_settled=True) == expected
+    return sample
+
+
+@pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, None), (3, "deploy")])
+def test_gateways_of_a_dominant_district_can_only_hold_a_small_gain_for_approval(gain, expected):
+    assert get_decision(create_dominated_sample(gain, gain < 0 or None), has_settled=True) == expected
 
 
 def list_decisions_on_a_loss_at_few_sites(has_liars):

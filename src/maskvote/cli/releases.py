@@ -79,6 +79,7 @@ def _print_comparison(field: "FieldComparison") -> None:
         "suspect clips": field.alarm_change,
         "accuracy, at all sensors": field.plain_accuracy_change,
         "accuracy, without the most favorable": field.lowest_accuracy_change,
+        "accuracy, without the least favorable": field.highest_accuracy_change,
     }
     rows = [(name, *(astuple(change) if change else [None] * 3)) for name, change in changes.items()]
     print()

@@ -49,28 +49,37 @@ def compute_possible_loss(change: RobustChange) -> float:
     return DEVIATION_COUNT * change.standard_error - change.points
 
 
-def _count_sampled_liars(sensor_count: int, liar_share: float) -> int:
+def _count_sampled_liars(sensor_count: int, liar_share: float, deviation_count: float) -> int:
     share = min(1.0, liar_share)
-    return math.ceil(sensor_count * share + DEVIATION_COUNT * math.sqrt(sensor_count * share * (1 - share)))
+    return math.ceil(sensor_count * share + deviation_count * math.sqrt(sensor_count * share * (1 - share)))
 
 
-def bound_accuracy_change(counts: NDArray[np.int64], is_uniform: NDArray[np.bool_]) -> RobustChange | None:
-    """Return the lowest estimate over the liars' placements, or None if one leaves too few sensors.
+def list_liar_masks(
+    counts: NDArray[np.int64], is_uniform: NDArray[np.bool_], is_vouching: bool, deviation_count: float = 0
+) -> list[NDArray[np.bool_]]:
+    """Return bool[n] for each placement of the liars: the most favorable sensors, or else the least.
 
     The sensors `is_uniform` are a uniform sample, whether or not they have reported. The pools follow the
     reports, since a liar could also dilute a loss with invented leak clips whose scores do not change.
     """
     has_clips = counts[:, :, 0] > 0
-    order = np.argsort(_compute_gains(counts) @ (1 / np.maximum(has_clips.sum(axis=0), 1)), kind="stable")
+    gains = _compute_gains(counts) @ (1 / np.maximum(has_clips.sum(axis=0), 1))
+    order = np.argsort(gains if is_vouching else -gains, kind="stable")
     pools = [order[is_member[order]] for is_member in (has_clips[:, 1], has_clips[:, 0] & ~has_clips[:, 1])]
     fleet_shares = [max(1e-9, is_uniform[rows].sum() / max(1, is_uniform.sum())) for rows in pools]
-    changes = []
+    masks = []
     for liar_shares in np.linspace((LIAR_SHARE, 0), (0, LIAR_SHARE), LIAR_SPLIT_COUNT):
-        kept = [
-            rows[: max(0, len(rows) - _count_sampled_liars(len(rows), share))]
-            for rows, share in zip(pools, liar_shares / fleet_shares, strict=True)
-        ]
-        if (change := estimate_accuracy_change(counts[np.concatenate(kept)])) is None:
+        masks.append(is_liar := np.zeros(len(counts), np.bool_))
+        for rows, share in zip(pools, liar_shares / fleet_shares, strict=True):
+            is_liar[rows[::-1][: _count_sampled_liars(len(rows), share, deviation_count)]] = True
+    return masks
+
+
+def bound_accuracy_change(counts: NDArray[np.int64], is_uniform: NDArray[np.bool_]) -> RobustChange | None:
+    """Return the lowest estimate over the liars' placements, or None if one leaves too few sensors."""
+    changes = []
+    for is_liar in list_liar_masks(counts, is_uniform, True, DEVIATION_COUNT):
+        if (change := estimate_accuracy_change(counts[~is_liar])) is None:
             return None
         changes.append(change)
     return max(changes, key=compute_possible_loss)

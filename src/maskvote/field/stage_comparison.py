@@ -4,8 +4,9 @@ Each sensor contributes one difference to each figure. The estimate is their tri
 many sensors from each end as could be lying, so it lies within the range of the honest differences. Its
 standard error is that of Yuen (1974), "The two-sample trimmed t for unequal population variances".
 
-That trim also removes a real loss at few sites, and assumes that the liars are spread evenly. So it can only
-stop a release. To be deployed, a release must also pass the one-sided bound of accuracy_bounds.py.
+That trim also removes a real loss at few sites, and assumes that the liars are spread evenly. So it stops a
+release only if a loss remains without the least favorable tenth of the fleet. To be deployed, a release must
+also pass the one-sided bound of accuracy_bounds.py.
 """
 
 import math
@@ -23,12 +24,14 @@ from maskvote.field.accuracy_bounds import (
     compute_possible_loss,
     compute_rates,
     estimate_accuracy_change,
+    list_liar_masks,
 )
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.stages import Decision, FieldComparison, PairedRates, RobustChange
 
 LIAR_EXCESS_PROBABILITY = 0.01  # that a random sample has more liars than are trimmed
-MIN_KEPT_SENSOR_COUNT = 4
+# After the trim: for an estimate, and for one of which only the sign counts
+MIN_KEPT_SENSOR_COUNT, MIN_KEPT_COUNT_FOR_SIGN = 4, 2
 # Two gateways can withhold a district's reports selectively, so it has at most the larger of this share of
 # a group and this multiple of the median district's sensors.
 MAX_DISTRICT_SHARE, MAX_DISTRICT_FACTOR = 0.1, 2
@@ -91,6 +94,10 @@ class _Finding(NamedTuple):
     limit: float
     can_stop: bool
 
+    @property
+    def is_significant(self) -> bool:
+        return _exceeds_limit(self.worsening, self.change.standard_error, self.limit)
+
 
 def count_possible_liars(sensor_count: int) -> int:
     tails = bdtrc(np.arange(sensor_count + 1), sensor_count, LIAR_SHARE)
@@ -109,10 +116,12 @@ def _limit_districts(districts: NDArray[np.int64]) -> NDArray[np.bool_]:
     return is_selected
 
 
-def _trim_values(values: NDArray[np.float64], pool_size: int) -> _TrimmedMean | None:
+def _trim_values(
+    values: NDArray[np.float64], pool_size: int, min_kept_count: int = MIN_KEPT_SENSOR_COUNT
+) -> _TrimmedMean | None:
     """`values` come from some of `pool_size` sensors. Return None if too few would remain."""
     trimmed_count = count_possible_liars(pool_size)
-    if (kept_count := len(values) - 2 * trimmed_count) < MIN_KEPT_SENSOR_COUNT:
+    if (kept_count := len(values) - 2 * trimmed_count) < min_kept_count:
         return None
     kept = np.sort(values)[trimmed_count:][:kept_count]
     variance = len(values) * values.clip(kept[0], kept[-1]).var() / (kept_count * (kept_count - 1))
@@ -124,7 +133,9 @@ def _summarize_rates(counts: NDArray[np.int64]) -> PairedRates:
     return PairedRates(len(rates), *rates.mean(axis=0).round(2).tolist()) if len(rates) else PairedRates()
 
 
-def _estimate_accuracy(counts: NDArray[np.int64], pools: Sequence[NDArray[np.bool_]]) -> RobustChange | None:
+def _estimate_accuracy(
+    counts: NDArray[np.int64], pools: Sequence[NDArray[np.bool_]], min_kept_count: int = MIN_KEPT_SENSOR_COUNT
+) -> RobustChange | None:
     """`counts` is int[n, 2, 3], by label. No sensor can choose its pool, and each pool is trimmed by itself.
 
     A sensor contributes one value for both labels, so the trim removes it once and a shift of the threshold
@@ -132,13 +143,17 @@ def _estimate_accuracy(counts: NDArray[np.int64], pools: Sequence[NDArray[np.boo
     """
     has_clips = counts[:, :, 0] > 0
     groups = [(pool & has_clips.any(axis=1), int(np.count_nonzero(pool))) for pool in pools]
-    groups = [(members, size) for members, size in groups if _trim_values(np.zeros(members.sum()), size)]
+    groups = [
+        (members, size)
+        for members, size in groups
+        if _trim_values(np.zeros(members.sum()), size, min_kept_count)
+    ]
     if not groups:
         return None
     class_counts = sum(has_clips[members].sum(axis=0) for members, _ in groups)
     # A label that no sensor has counts as unchanged.
     values = np.diff(compute_rates(counts))[:, :, 0] @ ([-0.5, 0.5] / np.maximum(class_counts, 1))
-    means = [_trim_values(members.sum() * values[members], size) for members, size in groups]
+    means = [_trim_values(members.sum() * values[members], size, min_kept_count) for members, size in groups]
     return _combine_means(list(filter(None, means)))
 
 
@@ -147,19 +162,52 @@ def _combine_means(means: Sequence[_TrimmedMean]) -> RobustChange:
     return RobustChange(round(points, 2), round(math.sqrt(variance), 2), round(kept_count))
 
 
+class _LabelledEstimate(NamedTuple):
+    """`change` is the result of _estimate_accuracy for `counts` and `pools`."""
+
+    change: RobustChange | None
+    counts: NDArray[np.int64]
+    pools: Sequence[NDArray[np.bool_]]
+
+
+def _estimate_highest_accuracy(
+    estimate: _LabelledEstimate, is_uniform: NDArray[np.bool_]
+) -> RobustChange | None:
+    """Return the highest estimate if the liars oppose the release and their reports are dropped.
+
+    The result is None if one placement leaves too few sensors. The pools keep their size, so the trim still
+    removes any liars who vouch, and those by which the sample exceeds its expected share.
+    """
+    changes = []
+    for is_liar in list_liar_masks(estimate.counts, is_uniform, is_vouching=False):
+        counts = estimate.counts * ~is_liar[:, None, None]
+        if (change := _estimate_accuracy(counts, estimate.pools, MIN_KEPT_COUNT_FOR_SIGN)) is None:
+            return None
+        changes.append(change)
+    return max(changes, key=lambda change: change.points)
+
+
 def compare_releases(sample: SampleCounts) -> FieldComparison:
     is_counted = _limit_districts(sample.districts)
     counts, is_uniform = sample.counts[is_counted], sample.is_uniform[is_counted]
     imported, own = counts[:, : ClipGroup.OWN_NO_LEAK], counts[:, ClipGroup.OWN_NO_LEAK : ClipGroup.ALARMS]
     # A liar can invent clips for an old label, so a pool counts every sensor that has a label of its age.
-    recent, any_age = (
-        _estimate_accuracy(imported, [strata == LabelValue.NO_LEAK, strata == LabelValue.LEAK])
+    recent_pools, all_pools = (
+        [strata == LabelValue.NO_LEAK, strata == LabelValue.LEAK]
         for strata in sample.label_strata[is_counted].T
     )
-    options = (recent or any_age, imported), (_estimate_accuracy(own, [is_uniform]), own)
-    accuracy, labelled = max(
-        options, key=lambda item: (item[0].sensor_count if item[0] else 0, np.count_nonzero(item[1][:, :, 0]))
+    recent, any_age, local = (
+        _LabelledEstimate(_estimate_accuracy(rows, pools), rows, pools)
+        for rows, pools in ((imported, recent_pools), (imported, all_pools), (own, [is_uniform]))
     )
+    estimate = max(
+        (recent if recent.change else any_age, local),
+        key=lambda item: (
+            item.change.sensor_count if item.change else 0,
+            np.count_nonzero(item.counts[:, :, 0]),
+        ),
+    )
+    accuracy, labelled = estimate.change, estimate.counts
     has_leak_clips = labelled[is_uniform, ClipGroup.LEAK, 0] > 0
     alarms = counts[is_uniform & (counts[:, ClipGroup.ALARMS, 0] > 0), ClipGroup.ALARMS]
     alarm_mean = _trim_values(np.diff(compute_rates(alarms))[:, 0], int(np.count_nonzero(is_uniform)))
@@ -174,6 +222,7 @@ def compare_releases(sample: SampleCounts) -> FieldComparison:
         estimate_accuracy_change(labelled),
         bound_accuracy_change(labelled, is_uniform),
         round(100 * float(has_leak_clips.mean()), 2) if len(has_leak_clips) else 0.0,
+        _estimate_highest_accuracy(estimate, is_uniform),
     )
 
 
@@ -204,12 +253,14 @@ def assess_stage(comparison: FieldComparison, is_last: bool, has_settled: bool) 
     if not has_turnout(comparison, MIN_TURNOUT if has_settled else FULL_TURNOUT):
         return Assessment(None, turnout)
     can_liars_own_leaks = (comparison.leak_holder_percent or 0) <= 100 * LIAR_SHARE
+    highest = comparison.highest_accuracy_change
+    can_liars_explain_loss = can_liars_own_leaks or highest is None or highest.points >= 0
     findings = [
         _Finding(
             f"{name} changed by {change.points:+.1f} points", sign * change.points, change, limit, can_stop
         )
         for name, change, sign, limit, can_stop in (
-            ("labelled accuracy", accuracy, -1, MAX_ACCURACY_LOSS, not can_liars_own_leaks),
+            ("labelled accuracy", accuracy, -1, MAX_ACCURACY_LOSS, not can_liars_explain_loss),
             ("the share of suspect clips", alarms, 1, MAX_ALARM_INCREASE, True),
         )
         if change is not None
@@ -217,13 +268,15 @@ def assess_stage(comparison: FieldComparison, is_last: bool, has_settled: bool) 
     if not findings:
         return Assessment(None, f"{turnout}, too few for a comparison")
     for item in findings:
-        if item.can_stop and _exceeds_limit(item.worsening, item.change.standard_error, item.limit):
+        if item.can_stop and item.is_significant:
             return Assessment("stop", f"{item.description} at the sampled sensors")
     reason = "; ".join([item.description for item in findings] + ["too few have labels"] * (accuracy is None))
     plain = comparison.plain_accuracy_change
     if plain is not None and _exceeds_limit(-plain.points, plain.standard_error, MAX_ACCURACY_LOSS):
         loss = f"without the trim, labelled accuracy fell by {-plain.points:.1f} points"
         return Assessment(None, f"{reason}; {loss}, as from a loss at few sites or from lying sensors", True)
+    if any(item.is_significant for item in findings):  # Such a release must not reach a wider sample.
+        return Assessment(None, f"{reason}; lying sensors can explain that", True)
     if not is_last:
         return Assessment("widen", reason)
     if doubt := _explain_doubt(comparison):

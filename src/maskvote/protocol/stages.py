@@ -70,7 +70,8 @@ class FieldComparison(msgspec.Struct, frozen=True):
 
     `plain_accuracy_change` has no trim. `lowest_accuracy_change` omits only the most favorable sensors, as
     many as could be lying, and is None if too few remain. `leak_holder_percent` of the uniform sample have
-    reported labelled leak clips. These three are None in a verdict of maskvote 0.4.0.
+    reported labelled leak clips. `highest_accuracy_change` is `accuracy_change` without the least favorable
+    sensors, as many as could be lying. These four are None in a verdict of maskvote 0.4.0.
     """
 
     sample_size: int
@@ -83,6 +84,7 @@ class FieldComparison(msgspec.Struct, frozen=True):
     plain_accuracy_change: RobustChange | None = None
     lowest_accuracy_change: RobustChange | None = None
     leak_holder_percent: float | None = None
+    highest_accuracy_change: RobustChange | None = None
 
 
 class StageVerdict(msgspec.Struct, frozen=True):
