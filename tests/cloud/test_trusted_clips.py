@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.trusted_clips import remove_copies
@@ -9,7 +10,10 @@ from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, encode_clips, list_training_rows, subsample_clips
 from maskvote.model.features import FEATURE_COUNT
 from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.settings import encode_calibration_features
 from maskvote.release.gate import split_trusted_clips
+from maskvote.simulation.deterministic import deployment
+from tests.cloud import cluster_harness
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds
 
@@ -49,6 +53,23 @@ def test_rounds_commit_with_5000_added_clips_and_the_old_ones_keep_their_roles()
     sample = subsample_clips(trusted, 400)
     assert len(sample) == 400
     assert list_identities(split_trusted_clips(sample)[1]) < list_identities(split_trusted_clips(trusted)[1])
+
+
+@pytest.mark.parametrize("command_type", [commands.AddTrusted, commands.Retrain])
+def test_unlisted_training_clips_of_an_adopted_model_are_refused(monkeypatch, command_type):
+    """As after `init --model` with a file of 0.2.0 and only new clips, no list has the training clips."""
+    trained, create_settings = create_clips(Cluster(), 200), deployment.create_settings
+
+    def create_adopted_settings(*arguments, **options):
+        calibration_features = encode_calibration_features(trained)
+        return replace(create_settings(*arguments, **options), calibration_features=calibration_features)
+
+    monkeypatch.setattr(deployment, "create_settings", create_adopted_settings)
+    monkeypatch.setattr(cluster_harness, "create_deployment", deployment.create_deployment.__wrapped__)
+    cluster = Cluster()
+    with pytest.raises(InputError, match="does not list which others"):
+        cluster.run_command(command_type(encode_clips(trained), are_labels_confirmed=True))
+    cluster.run_command(command_type(encode_clips(create_clips(cluster, 200, 2)), are_labels_confirmed=True))
 
 
 def test_copies_of_a_clip_are_added_once():

@@ -4,10 +4,14 @@ from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from maskvote.cloud.state.trusted_clips import assign_roles
 from maskvote.errors import InputError
+from maskvote.model.calibration_clips import (
+    are_training_clips_listed,
+    compute_stored_fingerprints,
+    count_calibration_clips,
+)
 from maskvote.model.clip_copies import (
     FINGERPRINT_TOLERANCE,
     Fingerprints,
@@ -17,12 +21,10 @@ from maskvote.model.clip_copies import (
     mark_known,
 )
 from maskvote.model.clips import LabelledClips
-from maskvote.model.features import FEATURE_COUNT
 from maskvote.model.held_out import encode_tags, mark_held_out
 from maskvote.model.model_file import Model
 from maskvote.model.scaling import fit_scaling
 from maskvote.model.settings import TrainingSettings, encode_calibration_features
-from maskvote.model.views import flatten_views
 from maskvote.recordings.manifests import load_trusted_clips_with_copies
 
 # Of the fingerprint of the clips' mean. A clip among 400 that differs by 0.04 in one band exceeds it.
@@ -53,8 +55,7 @@ def tag_unidentified_clips(model: Model, trusted: LabelledClips, retired: Finger
     `trusted` and `retired` are the results of assign_adopted_roles.
     """
     settings = model.settings
-    calibration = _compute_stored_fingerprints(settings.calibration_features, "<f2")
-    if mark_known(calibration, np.concatenate([retired, compute_shared_fingerprints(trusted)])).any():
+    if are_training_clips_listed(settings, np.concatenate([retired, compute_shared_fingerprints(trusted)])):
         return model
     tags = settings.pretrained_clip_tags + encode_tags(trusted.select_rows(mark_held_out(settings, trusted)))
     return replace(model, settings=replace(settings, pretrained_clip_tags=tags))
@@ -64,10 +65,9 @@ def _list_training_fingerprints(model: Model, trusted: LabelledClips, manifest_p
     """A file of 0.1.0 or 0.2.0 lists none, but its calibration clips identify its original manifest."""
     settings = model.settings
     listed = decode_fingerprints(model.training_fingerprints, "training_fingerprints")
-    calibration = _compute_stored_fingerprints(settings.calibration_features, "<f2")
-    if mark_known(calibration, listed).any():
+    if are_training_clips_listed(settings, listed):
         return listed
-    overlap_count = mark_known(calibration, _compute_view_fingerprints(flatten_views(trusted.features))).sum()
+    overlap_count = count_calibration_clips(settings, trusted)
     if not overlap_count:
         return listed
     original = load_trusted_clips_with_copies(manifest_path, settings.seed, settings.scaling.feature_version)
@@ -87,17 +87,7 @@ def _are_original_clips(settings: TrainingSettings, clips: LabelledClips) -> boo
         (settings.calibration_features, encode_calibration_features(clips), "<f2", 2 * FINGERPRINT_TOLERANCE),
         (settings.scaling.offsets, fit_scaling(clips.features).offsets, "<f4", MEAN_TOLERANCE),
     ):
-        expected, actual = (_compute_stored_fingerprints(data, dtype) for data in (stored, computed))
+        expected, actual = (compute_stored_fingerprints(data, dtype) for data in (stored, computed))
         if expected.shape != actual.shape or np.abs(expected - actual).max() > tolerance:
             return False
     return True
-
-
-def _compute_stored_fingerprints(data: bytes, dtype: str) -> Fingerprints:
-    return _compute_view_fingerprints(
-        np.frombuffer(data, dtype).astype(np.float32).reshape(-1, FEATURE_COUNT)
-    )
-
-
-def _compute_view_fingerprints(views: NDArray[np.float32]) -> Fingerprints:
-    return compute_fingerprints(LabelledClips(views, np.zeros(len(views), np.bool_)))

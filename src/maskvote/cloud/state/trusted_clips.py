@@ -7,6 +7,7 @@ from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import MAX_TRUSTED_CLIP_COUNT
 from maskvote.cloud.state.revocation_list import get_inherited_revocations
 from maskvote.errors import InputError
+from maskvote.model.calibration_clips import are_training_clips_listed, count_calibration_clips
 from maskvote.model.clip_copies import (
     compute_fingerprints,
     compute_shared_fingerprints,
@@ -23,7 +24,7 @@ from maskvote.model.clips import (
     list_training_rows,
     subsample_clips,
 )
-from maskvote.model.settings import select_enrollment_clips
+from maskvote.model.settings import TrainingSettings, select_enrollment_clips
 from maskvote.release.gate import validate_trusted_labels
 from maskvote.training.shared_sounds import SOUND_GROUP_COUNT, select_shared_sounds
 
@@ -67,6 +68,19 @@ def assign_roles(labels: Flags, was_shared: Flags, was_trusted: Flags) -> Flags:
     return is_shared
 
 
+def _refuse_unlisted_training_clips(
+    settings: TrainingSettings, added: LabelledClips, exposed: NDArray[np.float32]
+) -> None:
+    """A calibration clip shows that `added` is from the training set, whose clips must not be held out."""
+    if not len(added) or are_training_clips_listed(settings, exposed):
+        return
+    if overlap_count := count_calibration_clips(settings, added):
+        raise InputError(
+            f"version 0 was trained on at least {overlap_count} of these clips, and its model file does not "
+            "list which others, so none can be secret; give only new clips"
+        )
+
+
 def change_trusted_clips(
     state: ClusterState, data: bytes, is_addition: bool, are_labels_confirmed: bool
 ) -> tuple[LabelledClips, dict[str, object]]:
@@ -88,6 +102,7 @@ def change_trusted_clips(
     was_trusted = mark_known(fingerprints, compute_fingerprints(current))
     if is_addition and was_trusted.all():
         raise InputError(f"all {len(offered)} clips are already trusted")
+    _refuse_unlisted_training_clips(settings, clips.select_rows(~was_trusted), exposed)
     trusted = LabelledClips(clips.features, clips.labels, assign_roles(clips.labels, was_shared, was_trusted))
     return trusted, _encode_parts(trusted, exposed)
 
