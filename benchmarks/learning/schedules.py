@@ -27,7 +27,7 @@ from benchmarks.attacks.measure import _load_fleet, score_suspects
 from benchmarks.learning import common
 from maskvote.model import evaluation
 from maskvote.model.clips import concatenate_clips
-from maskvote.model.model_file import predict_clips
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.network import compute_scores
 from maskvote.release.teacher_blend import blend_teacher
 from maskvote.simulation import training_setup
@@ -92,6 +92,9 @@ def score_run(run, fleet, triggered, scores_release):
 
     test, shares = fleet.test, blend_teacher(run.settings, run.state.optimizer, fleet.trusted)
     figures = score("version", compute_scores(run.settings, shares, test.features))
+    if triggered:
+        is_leak = predict_clips(Model(run.settings, run.publications[-1], 0), triggered.features)[1]
+        figures["version_triggered_recall"] = evaluation.compute_recall(is_leak, triggered.labels)
     if scores_release:
         release = common.release_model(run, fleet.trusted)[0]
         scores, is_leak = predict_clips(release, test.features)
