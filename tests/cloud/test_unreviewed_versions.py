@@ -47,11 +47,11 @@ def distilled_shares(monkeypatch):
 
 
 class AttackedCluster(ReviewCluster):
-    def __init__(self, retained_entry_count=1000):
-        super().__init__(labelled=(0,), rounds=ROUND_COUNT, sensor_count=6)
+    def __init__(self, retained_entry_count=1000, labelled=(0,)):
+        super().__init__(labelled=labelled, rounds=ROUND_COUNT, sensor_count=6)
         for cloud in self.clouds:
             cloud.node.log.retained_entry_count = retained_entry_count
-        self.import_labels((0,), is_immediate=True)
+        self.import_labels(labelled, is_immediate=True)
         self.start = self.state.version.publication
         self.versions = {}  # by step
 
@@ -220,3 +220,44 @@ def test_a_second_rollback_to_a_version_of_0_4_0_is_retracted(distilled_shares, 
         cluster.run_command(commands.RollBack(cluster.versions[step].number))
         cluster.wait_for_release()
     assert cluster.measure_kept_share(distilled_shares[-1]) < MAX_KEPT_SHARE
+
+
+def create_retrained_cluster_of_0_4_0(monkeypatch, retained_entry_count=1000, labelled=(0,)):
+    """Its first schedule stored no summaries. In the second, all sensors have labels, so the risk is low."""
+    with monkeypatch.context() as patch:
+        patch.setattr(records, "summarize_optimizer", lambda _: None)
+        cluster = AttackedCluster(retained_entry_count, labelled)
+        cluster.run_to_step(ROUND_COUNT)
+        cluster.wait_for_release()
+    cluster.import_labels(range(6), is_immediate=True)
+    cluster.run_command(commands.Retrain())
+    cluster.wait_until(lambda: None if cluster.state.learning.optimizer.step >= 2 else "too few rounds", 200)
+    return cluster
+
+
+def measure_rollback_risk(cluster, step):
+    cluster.run_command(commands.RollBack(cluster.versions[step].number))
+    (job,) = cluster.state.release_jobs
+    return optimizer.get_unreviewed_risk(job.optimizer)
+
+
+@pytest.mark.parametrize("retained_entry_count", [4, 1000])
+def test_unreviewed_version_of_0_4_0_does_not_get_a_later_schedules_risk(
+    distilled_shares, monkeypatch, retained_entry_count
+):
+    cluster = create_retrained_cluster_of_0_4_0(monkeypatch, retained_entry_count)
+    assert optimizer.get_mean_risk(cluster.state.learning.optimizer) < 0.5
+    assert measure_rollback_risk(cluster, LABELLED_ROUND_COUNT) == 1
+    cluster.wait_for_release()
+    assert cluster.measure_kept_share(distilled_shares[-1]) < MAX_KEPT_SHARE
+
+
+def test_reviewed_version_of_0_4_0_is_not_retracted_in_a_later_schedule(distilled_shares, monkeypatch):
+    cluster = create_retrained_cluster_of_0_4_0(monkeypatch)
+    assert measure_rollback_risk(cluster, PHASE_STEPS["review"]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_version_of_0_4_0_without_a_risk_keeps_its_training(distilled_shares, monkeypatch):
+    cluster = create_retrained_cluster_of_0_4_0(monkeypatch, labelled=range(6))
+    assert measure_rollback_risk(cluster, LABELLED_ROUND_COUNT) < 0.5

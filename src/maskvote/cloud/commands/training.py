@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from maskvote.aggregation.rounds import LearningState, initialize_state, restart_schedule, roll_back_state
+from maskvote.cloud.commands.estimated_summary import estimate_summary
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import Configure
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
@@ -29,7 +30,6 @@ from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 from maskvote.training.optimizer import (
     OptimizerSummary,
-    get_mean_risk,
     is_schedule_finished,
     retract_publication,
     summarize_optimizer,
@@ -78,23 +78,6 @@ def find_version(state: ClusterState, number: int) -> Version:
     return _find_summarized_version(state, number)[0]
 
 
-def _estimate_summary(state: ClusterState, publication: Publication) -> OptimizerSummary:
-    """Return a summary that no attacker has influenced, for a version whose entry has none.
-
-    A step among the current schedule's labelled rounds gets their risk, and is retracted toward version 0.
-    Before the first of those rounds the risk is unknown, and so 1.
-    """
-    optimizer, settings = state.learning.optimizer, state.parameters.settings
-    # A rollback lowers optimizer.step, so later steps can also be labelled ones.
-    last_labelled_step = max(optimizer.step, settings.round_count - settings.review_round_count)
-    if optimizer.teacher:
-        last_labelled_step = optimizer.teacher.step
-    risk = 0.0
-    if 0 < publication.step <= last_labelled_step:
-        risk = get_mean_risk(optimizer) if optimizer.step else 1.0
-    return OptimizerSummary(0.0, risk, b"", publication.threshold)
-
-
 def find_release(state: ClusterState, version_number: int) -> Release | None:
     """Return the release of the version: a deployed, staged or unapproved one, or that from `init`."""
     if version_number == 0 and state.log.has_part(INITIAL_RELEASE_PART):
@@ -140,7 +123,7 @@ def _find_rollback_target(state: ClusterState, number: int) -> _RollbackTarget:
         if record is None or record.release_source is None:
             raise
         return _RollbackTarget(record.release_source, OptimizerSummary(), record.release_source)
-    summary = summary or _estimate_summary(state, version.publication)
+    summary = summary or estimate_summary(state, version, find_release(state, number) is not None)
     return _RollbackTarget(version.publication, summary, _find_release_source(state, version))
 
 
