@@ -1,4 +1,4 @@
-"""Stage verdicts with open bugs (README.md#known-issues). These releases are better, but wait for approval."""
+"""Open bugs of the stages (README.md#known-issues): these better releases wait for approval."""
 
 import pytest
 
