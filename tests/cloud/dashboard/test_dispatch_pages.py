@@ -84,7 +84,10 @@ def run_action(page, identifier, button, expected="done"):
 def test_a_dispatcher_takes_an_alarm_from_the_map_to_a_label(cluster):
     with open_dashboard(cluster, "dispatcher") as (page, relay):
         assert list(read_alarms(page)) == [row["alarm_id"] for row in list_leaks(cluster)]
-        assert (page.title(), read_figures(page, "progress")["Active sensors"]) == ("maskvote: 4 leaks", "6")
+        assert (page.title(), read_figures(page, "progress")["Active sensors"]) == (
+            "maskvote: 4 leak alarms",
+            "6",
+        )
         assert [row[1] for row in read_alarms(page).values()] == [IMAGE, "", SCRIPT, ""]
         assert page.locator("#map path").count() == 3 and "position: 1." in page.inner_text("#map-note")
         browser.assert_layout_is_readable(page)
@@ -223,6 +226,52 @@ def test_the_list_and_its_download_say_what_they_cover(cluster):
         assert {row["is_current"] for row in rows if row["district_id"] == "d0"} == {False}
 
 
+def is_uncovered(page, selector):
+    """Whether the element's center is in the viewport, and no other element is on top of it."""
+    return page.locator(selector).evaluate(
+        """element => {
+          const { x, y, width, height } = element.getBoundingClientRect();
+          return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+        }"""
+    )
+
+
+@needs_chromium
+def test_the_page_shows_its_selection_results_and_filters(cluster):
+    with open_dashboard(cluster, "dispatcher") as (page, relay):
+        # The list is below the viewport, and the selection pins the action bar.
+        page.set_viewport_size({"width": 1280, "height": 700})
+        page.locator("#map path").first.click()
+        assert is_uncovered(page, "#alarm-table input[value='s1-0-1']")
+        page.fill("#action-form [name=comment]", "x" * 501)
+        run_action(page, "s1-0-1", "Acknowledge", "The comment has 501 characters, but may have at most 500.")
+        page.fill("#action-form [name=comment]", "\U0001f4a7" * 500)
+        page.evaluate("scrollTo(0, 0)")
+        run_action(page, "s1-0-1", "Acknowledge")
+        page.evaluate("scrollTo(0, 0)")
+        assert is_uncovered(page, "#action-result")
+
+        page.goto(relay.url)
+        page.check("#alarm-table input[value='s1-0-1']")
+        page.fill("#filters [name=sensor]", "s0-0-1")
+        with page.expect_navigation():
+            page.get_by_role("button", name="Filter").click()
+        assert (list(read_alarms(page)), page.input_value("#filters [name=sensor]")) == (["s0-0-1"], "s0-0")
+        page.go_back()
+        assert (len(read_alarms(page)), page.input_value("#filters [name=sensor]")) == (4, "")
+        is_selected = page.inner_text("#selection") == "1 selected"
+        assert page.locator("#alarm-table input:checked").count() == is_selected
+
+        page.goto(f"{relay.url}?sensor=s2-1")
+        with page.expect_navigation():
+            page.click("#sensor-link")
+        assert "s2-1" in page.inner_text("#sensor h2")
+        page.goto(f"{relay.url}?sensor=s9-9-1")
+        assert page.title() == "maskvote: no alarm list" and "'s9-9-1'" in page.inner_text(
+            "#alarms .critical"
+        )
+
+
 def test_no_line_joins_nights_across_a_gap():
     nights = [NightRow(day, 1.0, False, 1, 0, None) for day in ("2030-12-10", "2030-12-11", "2031-01-07")]
     assert [len(points) for points in build_score_chart(nights).segments["score"]] == [2, 1]
@@ -248,7 +297,7 @@ def test_a_reader_gets_only_the_named_servers_tiles_and_still_sees_the_alarms_in
         with open_dashboard(cluster, "read-only", settings) as (page, relay):
             wait_until(lambda: requests, "a tile")
             assert page.inner_text(".leaflet-control-attribution") == IMAGE
-            run_action(page, "s2-0-1", "Acknowledge", "is read-only")
+            run_action(page, "s2-0-1", "Acknowledge", "a dispatcher for alarms")
             cluster.kill_nodes("cloud-0", "cloud-1")
             page.locator("#not-current").wait_for()
             assert len(read_alarms(page)) == 4

@@ -96,5 +96,8 @@ async def authorize_request(
         if request.path not in DISPATCHER_PATHS:
             raise ForbiddenError(f"operator {operator.name!r} {DISPATCHER_REFUSAL}")
     elif access == "administrator" and operator.role != access:
-        raise ForbiddenError(f"operator {operator.name!r} is read-only; this requires an administrator")
+        other = ", or a dispatcher for alarms" if request.path in DISPATCHER_PATHS else ""
+        raise ForbiddenError(
+            f"operator {operator.name!r} is read-only; this requires an administrator{other}"
+        )
     return operator

@@ -11,6 +11,7 @@ from maskvote.cloud.api.dashboard.map_settings import MapSettings
 from maskvote.cloud.api.views import Status
 from maskvote.cloud.dispatch.views import NightRow, SensorDetails
 from maskvote.cloud.field.views import AlarmRow, Alarms
+from maskvote.cloud.state.commands import MAX_NAME_LENGTH, MAX_TEXT_LENGTH
 from maskvote.field.night_calendar import load_calendar
 
 FILTER_NAMES = ("district", "sensor", "state", "status", "assignee")
@@ -72,6 +73,8 @@ def _render_template(name: str, data: PageData, settings: MapSettings, **values:
         None,
         data=data,
         groups=group_alarms(data.alarms),
+        max_name_length=MAX_NAME_LENGTH,
+        max_text_length=MAX_TEXT_LENGTH,
         listed_alarm_count=LISTED_ALARM_COUNT,
         format_date=lambda time_s: datetime.fromtimestamp(time_s, zone).date(),
         map_settings=settings,

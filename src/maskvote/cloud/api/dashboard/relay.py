@@ -17,6 +17,7 @@ from maskvote.cloud.api.dashboard.downloads import DOWNLOAD_NAMES, get_download_
 from maskvote.cloud.api.dashboard.map_settings import ASSET_NAMES, MapSettings, read_asset
 from maskvote.cloud.api.dashboard.page import PAGE_HEADERS, build_page_headers, render_dashboard
 from maskvote.cloud.api.views import Status
+from maskvote.cloud.dispatch.alarm_keys import parse_id
 from maskvote.cloud.dispatch.views import SensorDetails
 from maskvote.cloud.field.views import Alarms
 from maskvote.cloud.state import commands
@@ -67,7 +68,13 @@ class DashboardRelay(ThreadingHTTPServer):
             return render_dashboard(None, str(error), isinstance(error, InputError)).encode()
 
     def fetch_alarm_page(self, filters: Mapping[str, str]) -> bytes:
-        return dispatch_pages.render_alarm_page(self._fetch_data(filters), self.map_settings).encode()
+        """The filter `sensor` may have an alarm's or a group's ID, unless a sensor has that name."""
+        data = self._fetch_data(filters)
+        if data.status and data.is_refused and "sensor" in filters:
+            with suppress(InputError):
+                other = self._fetch_data({**filters, "sensor": parse_id(filters["sensor"]).sensor_id})
+                data = data if other.is_refused else other
+        return dispatch_pages.render_alarm_page(data, self.map_settings).encode()
 
     def fetch_sensor_page(self, sensor_id: str) -> bytes:
         data = self._fetch_data({"sensor": sensor_id, "status": "all"}, sensor_id)

@@ -1,13 +1,16 @@
 // Keeps the selection by ID while the list is refreshed and ranked again, and sends the dispatcher's actions.
 "use strict";
 
+const ROW_MARGIN_PX = 8;
 const FIELDS_BY_ACTION = { assign_alarms: ["assignee"], close_alarms: ["outcome", "repaired"] };
 const REQUIRED_FIELDS = { assignee: "Name the crew.", outcome: "Choose the outcome." };
+const TEXT_NAMES = { assignee: "crew", work_order: "work order", comment: "comment" };
 const UNUSED_FIELDS = {
   assign_alarms: "Only Assign stores the crew. Press it, or clear the crew.",
   close_alarms: "Only Close stores the outcome and the repair. Press it, or clear them.",
 };
 
+const actionBar = document.getElementById("actions");
 const actionForm = document.getElementById("action-form");
 // By the ID of each selected alarm or group: the revision of each of its alarms when it was selected.
 // A refresh keeps them, since the dispatcher may not have noticed its changes.
@@ -49,7 +52,16 @@ async function refreshList() {
 }
 
 function showResult(text, state) {
-  Object.assign(document.getElementById("action-result"), { textContent: text, className: `note ${state}` });
+  const result = document.getElementById("action-result");
+  Object.assign(result, { textContent: text, className: `note ${state}` });
+  result.scrollIntoView({ block: "nearest" });
+}
+
+// A selection pins the action bar, which may then cover the selected row.
+function revealCheckbox(checkbox) {
+  checkbox.scrollIntoView({ block: "nearest" });
+  const overlapPx = checkbox.getBoundingClientRect().bottom + ROW_MARGIN_PX - actionBar.getBoundingClientRect().top;
+  if (overlapPx > 0) scrollBy(0, overlapPx);
 }
 
 function buildCommand(action) {
@@ -60,7 +72,10 @@ function buildCommand(action) {
     if (other !== action && names.some((name) => actionForm.elements[name].value.trim())) throw new Error(UNUSED_FIELDS[other]);
   }
   for (const name of ["work_order", "comment", ...(FIELDS_BY_ACTION[action] ?? [])]) {
-    const { value, validity } = actionForm.elements[name];
+    const { value, validity, dataset } = actionForm.elements[name];
+    // The attribute `maxlength` would cut pasted text without a message, and counts UTF-16 units.
+    const { length } = [...value.trim()];
+    if (length > Number(dataset.maxLength)) throw new Error(`The ${TEXT_NAMES[name]} has ${length} characters, but may have at most ${dataset.maxLength}.`);
     if (validity.badInput) throw new Error("Complete the repair's date and time, or clear them.");
     if (value.trim()) command[name] = value.trim();
     else if (name in REQUIRED_FIELDS) throw new Error(REQUIRED_FIELDS[name]);
@@ -101,12 +116,13 @@ document.addEventListener("change", ({ target }) => {
   if (target.checked) selectedRevisions.set(target.value, readRevisions(target));
   else selectedRevisions.delete(target.value);
   showSelection();
+  revealCheckbox(target);
 });
 document.addEventListener("alarm-picked", ({ detail }) => {
-  const checkbox = listCheckboxes().find(({ value }) => value === detail);
-  checkbox?.click();
-  checkbox?.scrollIntoView({ block: "nearest" });
+  listCheckboxes().find(({ value }) => value === detail)?.click();
 });
 document.addEventListener("page-refreshed", showSelection);
+// After Back, a cached page still has the filters that were typed for the next one.
+addEventListener("pageshow", ({ persisted }) => persisted && document.querySelector("#filters form")?.reset());
 actionForm.addEventListener("click", ({ target }) => target.matches("button") && sendAction(target));
 showSelection();
