@@ -263,3 +263,16 @@ def test_the_logged_repair_time_means_the_same_a_week_later(text):
     calendar, now_s = load_calendar("Europe/Oslo"), 1_792_987_200
     logged = resolve_relative_time(text, calendar, now_s)
     assert parse_repair_time(logged, calendar, now_s + 7 * 86400) == parse_repair_time(text, calendar, now_s)
+
+
+@pytest.mark.parametrize("lost_id", ["0-1", "0-g1"])
+def test_the_refusal_of_an_id_that_a_restore_has_lost_names_the_new_one(lost_id):
+    cluster = DispatchCluster()
+    backup = cluster.take_backup()
+    cluster.report_nights(0, "LLL")
+    cluster.restore_after_disk_loss(backup)
+    cluster.wait_for(cluster.get_alarm)
+    new_id = f"{lost_id}r1000000"
+    with pytest.raises(InputError, match=f"began at {format_day(-2)} 02:00:00Z, use '.*{new_id}'"):
+        cluster.close_alarms(lost_id)
+    cluster.close_alarms(new_id)

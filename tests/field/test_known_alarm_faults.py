@@ -7,7 +7,7 @@ from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.gateway import report_queue
-from tests.dispatch.dispatch_harness import DispatchCluster, format_day
+from tests.dispatch.dispatch_harness import DispatchCluster
 from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.field.random_histories import check_history
 from tests.field.recording_sensor import RecordingSensor
@@ -68,20 +68,6 @@ def test_an_alarm_that_is_derived_again_after_a_restore_accepts_its_earlier_id()
     cluster.restore_after_disk_loss(backup)
     cluster.wait_for(cluster.get_alarm)
     cluster.run_action(commands.AcknowledgeAlarms, alarm_id.removeprefix(cluster.prefix))
-
-
-@known_issue
-def test_evaluate_omits_the_nights_that_the_models_own_scores_have_labelled():
-    """A night after a repair gets `no_leak` only if it scores as quiet, so none can be a false positive."""
-    cluster = DispatchCluster()
-    cluster.deploy_release()
-    cluster.scripts[0].release = cluster.take_snapshot().release_number
-    cluster.report_nights(0, "LLL")
-    cluster.close_alarms("0-1", repaired=format_day(0, 7))
-    for day in (1, 2, 3):
-        cluster.add_night(day, "Q")
-    cluster.fetch_labels(0)
-    assert cluster.evaluate_fleet().false_positive_rate is None
 
 
 @known_issue

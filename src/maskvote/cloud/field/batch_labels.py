@@ -124,6 +124,17 @@ def select_evaluated_batches(
     ]
 
 
+def drop_inferred_batches(
+    labelled: Sequence[tuple[DatedBatch, int]], found_rows: Rows
+) -> list[tuple[DatedBatch, int]]:
+    """Keep the batches that have the same label by `found_rows`, which lack the labels that scores gave.
+
+    A night gets such a label only if it scores as quiet, so it could never count as a false positive.
+    """
+    values = find_batch_labels(found_rows, [pair for pair, _ in labelled])
+    return [item for item, value in zip(labelled, values, strict=True) if item[1] in (value, 0)]
+
+
 def count_outcomes(labelled: Sequence[tuple[DatedBatch, int]]) -> list[int]:
     """Return the numbers of true and false negatives, and of false and true positives."""
     counts = [0] * 4

@@ -9,13 +9,16 @@ later ones. So the closure adds a *reservation*, which covers the time after the
 """
 
 from collections.abc import Collection
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.field.labels import find_latest_rows, get_label_values, split_ranges
 from maskvote.protocol.field_messages import LABEL_ROW, LabelValue, Rows
+
+if TYPE_CHECKING:  # This import would triple the start-up time of an analysis worker.
+    from maskvote.cloud.state.cluster_state import ClusterState
 
 CLOSURE_LABELS_PART = "closure_labels1"
 # `entry` and the alarm's `number` identify a sensor's closure, and are 0 for an imported label.
@@ -27,9 +30,31 @@ RESERVED = LabelValue.UNKNOWN
 Withdrawal = tuple[int, int, int, int]  # entry, sensor, number, and the LabelValue
 
 
-def read_closure_labels(state: ClusterState) -> Rows:
+def read_closure_labels(state: "ClusterState") -> Rows:
     data = state.log.get_part(CLOSURE_LABELS_PART) if state.log.has_part(CLOSURE_LABELS_PART) else b""
     return np.frombuffer(data, CLOSURE_LABEL_ROW)
+
+
+def read_sensor_closures(state: "ClusterState", sensor: int) -> Rows:
+    """Return the sensor's rows, or none unless a closure has given it `no_leak`. Only those need a scan."""
+
+    def count_closures() -> NDArray[np.intp]:
+        return np.bincount(table["sensor"][(table["value"] == LabelValue.NO_LEAK) & (table["entry"] > 0)])
+
+    if not len(table := read_closure_labels(state)):
+        return table
+    counts = state.compute_cached("no_leak_closures", [CLOSURE_LABELS_PART], count_closures)
+    return table[table["sensor"] == sensor] if counts[sensor : sensor + 1].any() else table[:0]
+
+
+def undo_inferred_labels(table: Rows) -> Rows:
+    """Return the LABEL_ROWs that withdraw the `no_leak` which quiet nights after a repair have given.
+
+    Those rows belong to a closure that also has a `leak` row, a reservation or a verdict's row.
+    """
+    repairs = table[(table["entry"] > 0) & (table["is_fill"] | (table["value"] == LabelValue.LEAK))]
+    withdrawals = {(*row, LabelValue.NO_LEAK) for row in repairs[["entry", "sensor", "number"]].tolist()}
+    return change_closures(table, np.zeros(0, LABEL_ROW), withdrawals, table[:0])[1]
 
 
 def record_import(table: Rows, imported: Rows) -> Rows:

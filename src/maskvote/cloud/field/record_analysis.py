@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from maskvote.cloud.field import batch_labels, sensor_nights
+from maskvote.cloud.field.closure_labels import CLOSURE_LABEL_ROW, undo_inferred_labels
 from maskvote.cloud.field.sensor_nights import DatedJournal, SensorNights
 from maskvote.cloud.reports.records import Record
 from maskvote.field.night_calendar import DAY_S, NightCalendar, load_calendar
@@ -18,8 +19,9 @@ EVALUATION_WINDOW_S = 90 * DAY_S
 
 
 class AnalysisInputs(msgspec.Struct, frozen=True, gc=False):
-    """`label_rows` are packed LABEL_ROWs. With `has_pages`, the sensor has labels, or has had some.
+    """`label_rows` are packed LABEL_ROWs, and `closure_rows` packed CLOSURE_LABEL_ROWs.
 
+    With `has_pages`, the sensor has labels, or has had some.
     The `training` fields are those of a TrainingEnd, whose module would triple a worker's start-up time.
     With `has_old_alarm`, the sensor's open alarm may have begun before its retained nights.
     """
@@ -27,6 +29,7 @@ class AnalysisInputs(msgspec.Struct, frozen=True, gc=False):
     record: bytes
     migrated_nights: list[Night]
     label_rows: bytes
+    closure_rows: bytes
     has_pages: bool
     time_zone: str
     training_entry: int
@@ -86,6 +89,9 @@ def analyze_record(inputs: AnalysisInputs, now_s: int) -> Analysis:
         labelled = batch_labels.select_evaluated_batches(
             rows, recent, inputs.training_entry, inputs.training_end_s
         )
+        if labelled and inputs.closure_rows:
+            undone = undo_inferred_labels(np.frombuffer(inputs.closure_rows, CLOSURE_LABEL_ROW))
+            labelled = batch_labels.drop_inferred_batches(labelled, np.concatenate([rows, undone]))
     nights = sensor_nights.build_nights(journals, inputs.migrated_nights, calendar, now_s)
     return Analysis(
         nights=nights,
