@@ -70,8 +70,9 @@ def test_an_alarm_that_is_derived_again_after_a_restore_accepts_its_earlier_id()
     cluster.run_action(commands.AcknowledgeAlarms, alarm_id.removeprefix(cluster.prefix))
 
 
-@known_issue
-@pytest.mark.parametrize("seed", [318, 531], ids=["missed alarm", "false alarm"])
+@pytest.mark.parametrize(
+    "seed", [318, pytest.param(531, marks=known_issue)], ids=["missed alarm", "false alarm"]
+)
 def test_plain_files_give_the_right_alarms_under_clock_faults(tmp_path, monkeypatch, seed):
     result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", False)
     assert not result["wrong_lists"], result["states"]

@@ -300,7 +300,9 @@ def _date_by_arrival(
     first_night = calendar.get_night(scan.planned_start_s)
     last_night = max(first_night, calendar.get_day(scan.end_s - USUAL_RECORDING_HOUR * HOUR_S))
     first_night = max(first_night, calendar.get_night(previous_s) + 1, last_night + 1 - len(offsets_s))
-    nights = [night for night in range(first_night, last_night + 1) if night not in used] or [last_night]
+    nights = [night for night in range(first_night, last_night + 1) if night not in used]
+    if len(nights) < offsets_s.count(None):  # A step within a night has given its clips two batches.
+        nights = list(range(first_night, last_night + 1)) or [last_night]
     for age in reversed(range(offsets_s.count(None))):
         night = nights[max(0, len(nights) - 1 - age)]
         yield (
