@@ -49,9 +49,9 @@ def measure_designs(fleet, case):
     for margin, raise_bins in product((None, *FIXED_MARGINS), RAISES):
 
         def replay_sensor(row, district, margin=margin, raise_bins=raise_bins):
-            def get_rule(night):
+            def get_rule(number):
                 if margin is None:
-                    return derived[max(night, FIRST_NIGHT - 1)][district]
+                    return derived[max(number, FIRST_NIGHT - 1)][district]
                 return AlarmRule(THRESHOLD_BIN + margin * nights.BINS_PER_SCORE_UNIT, RULE_NIGHT_COUNT)
 
             return list_alarm_nights(row, get_rule, raise_bins)
