@@ -29,7 +29,7 @@ A dispatcher usually closes on the day of the repair, when no later clip exists.
 |---|---|
 | `no_leak` from the repair on, with an open end | A failed repair trains the model on leaks called `no_leak` |
 | Only up to the closure | Usually labels nothing |
-| **Up to the closure unless a night was loud, and later the quiet nights that end the alarm** | The model's own verdict selects those nights, which flatters `evaluate` slightly. The pair of one site before and after is worth that |
+| **Up to the closure unless a night was loud, and later the quiet nights that end the alarm** | The model's own verdict selects those nights, so [`evaluate` omits them](bugs/evaluation-counted-own-labels.md). Training gains the pair of one site before and after |
 
 The rehearsal showed an alarm whose first night was a month older than the next. Labelling from there would have overridden the sensor's own labels of those clips, so a label starts after the last long gap.
 

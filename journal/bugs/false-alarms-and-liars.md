@@ -32,6 +32,21 @@ hear those sounds. The cloud gets the same statuses, and a crew finds no leak in
 and the first then gets it too. At a setting of 1, the liars need only about 1% of the sensors to report all the allowed false alarms. A rule that ignores 10% of the sensors
 ignores every false alarm that the setting is about. Fixing either fault thus worsens the other. The cap and the 14-night backstop bound the damage.
 
+## A threshold per sensor
+
+Liars cannot move a threshold that only a sensor's own false alarms raise. `python -m experiments.sensor_thresholds --family field --seed 711 --sensors 4000 --settings 0.1 --liars none mimic`
+gives each sensor 16 nights to learn from. Each cell has the false alarms per 1,000, and the leaks found in three nights:
+
+| The fleet's threshold | Not raised | Raised to the false alarm's peak | To 2 above it |
+|---|---|---|---|
+| Derived | 1.62; 76% | 1.52; 76% | 1.50; 75% |
+| Derived, with imitating liars | 0.72; 64% | 0.69; 64% | 0.69; 63% |
+| Fixed at 1, with or without liars | 2.55; 82% | 2.38; 82% | 2.33; 81% |
+| Fixed at 2 | 1.03; 71% | 0.95; 71% | 0.95; 71% |
+
+It removes at most 9% of the false alarms, where the setting needs 94%: few are a sensor's second one. It would also delay leaks at exactly the sensors whose repairs nobody has recorded. It was not built into the product.
+A real fleet with fixed sources of noise may gain more than this synthetic one.
+
 ## Test
 
 `test_false_alarms_of_a_noisy_fleet_stay_within_twice_the_default_setting` and `test_lying_sensors_delay_no_leak_alarms` in
