@@ -53,7 +53,8 @@ def undo_inferred_labels(table: Rows) -> Rows:
     Those rows belong to a closure that also has a `leak` row, a reservation or a verdict's row.
     """
     repairs = table[(table["entry"] > 0) & (table["is_fill"] | (table["value"] == LabelValue.LEAK))]
-    withdrawals = {(*row, LabelValue.NO_LEAK) for row in repairs[["entry", "sensor", "number"]].tolist()}
+    repairs["value"] = LabelValue.NO_LEAK
+    withdrawals = set(repairs[["entry", "sensor", "number", "value"]].tolist())
     return change_closures(table, np.zeros(0, LABEL_ROW), withdrawals, table[:0])[1]
 
 
