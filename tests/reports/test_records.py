@@ -221,7 +221,6 @@ def test_a_malformed_record_raises_value_error_or_can_be_read_and_merged(seed):
         Record(merge_records(valid, data))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_the_abandoned_journal_of_a_restored_sensor_keeps_its_nights():
     """The image is from day 0. The sensor reuses boot 2 on day 24, and only then starts a new journal."""
     record, days = Record(), [0, 1, 2, 3, 24]
