@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from maskvote.cloud.field.queries import evaluate_release
 from maskvote.cloud.state import commands
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import BatchSource
@@ -243,7 +244,6 @@ def test_a_long_recording_that_two_distant_scans_see_is_one_clip(tmp_path, monke
     assert (entry.batch.clip_count, entry.batch.positive_count, entry.batch.is_uncertain) == (1, 1, False)
 
 
-@pytest.mark.xfail(strict=True, reason="a report cannot withdraw the batch that had a clip before its import")
 def test_a_second_import_with_alarms_reports_each_clip_once(tmp_path, monkeypatch):
     sensor = RecordingSensor(tmp_path, monkeypatch)
     clip = sensor.write_clip(-22, "L")
@@ -251,3 +251,22 @@ def test_a_second_import_with_alarms_reports_each_clip_once(tmp_path, monkeypatc
         import_clips([clip], sensor.directory, raises_alarms)
         sensor.run_wake(hour, hour + 1)
     assert sum(entry.batch.clip_count for entry in list_entries(sensor) if entry.batch.score_bin) == 1
+
+
+@pytest.mark.parametrize("first_step", ["scan", "import", "import_with_alarms"])
+@pytest.mark.parametrize("repeated_count", [1, 3])
+def test_evaluate_counts_a_clip_once_after_further_imports(tmp_path, monkeypatch, first_step, repeated_count):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_wake(-12, 6)
+    clips = [sensor.write_clip(hour, "Q") for hour in (2, 3, 4)]
+    if first_step != "scan":
+        import_clips(clips, sensor.directory, first_step == "import_with_alarms")
+    sensor.run_wake(6, 7)
+    for hour, raises_alarms in enumerate((False, True, False), 7):
+        import_clips(clips[:repeated_count], sensor.directory, raises_alarms)
+        sensor.run_wake(hour, hour + 1)
+    sensor.import_labels(1)
+    sensor.fetch_labels(12)
+    sensor.cluster.scheduler.run_for(6)
+    snapshot = sensor.cluster.clouds[0].node.field.take_snapshot()
+    assert evaluate_release(snapshot).fleet.clip_count == len(clips)

@@ -248,7 +248,7 @@ class ClipHistory:
         has_imports = any(get_import_source(stamp) is not None for stamp in new_stamps.values())
         copies = self._group_keys() if has_imports else defaultdict[RecordingId, list[int]](list)
         unstamped = {key: listed[key][0] for key, stamp in new_stamps.items() if not stamp}
-        copied_keys = match_directory_copy(records, unstamped)
+        copied_keys, replaced_numbers = match_directory_copy(records, unstamped), set[int | None]()
 
         def index_record(key: int) -> None:
             for lookup_key in list_lookup_keys(records[key].file, records[key].stamp):
@@ -291,11 +291,24 @@ class ClipHistory:
                 original = replace(original, needs_rescoring=self._get_batch_number(original) is not None)
             imported = None if is_stale else self._import_record(original, file, stamp)
             if imported is not None:
+                if original.arrival.source >= BatchSource.IMPORT:
+                    replaced_numbers.add(self._get_batch_number(original))
                 for other in copies.pop(original.recording_id):
                     if other in records and records[other].recording_id == original.recording_id:
                         save_record(other, replace(imported, file=records[other].file))
             save_record(key, imported or replace(original, file=file))
+        self._withdraw_batches({number for number in replaced_numbers if number is not None})
         journal.save_counter()  # After a power cut, no later stamp precedes those of these records.
+
+    def _withdraw_batches(self, numbers: set[int]) -> None:
+        """A batch cannot lose single clips, so it loses its scores, and its other clips get new batches."""
+        for number in numbers:
+            if (entry := self._journal.get_entry(number)) is not None:
+                batch = batching.score_batch(entry.batch, [(NO_SCORE_BIN, False)])
+                self._revise_batch(number, batch, entry.release)
+        for key, record in list(self._records.items()) if numbers else ():
+            if self._get_batch_number(record) in numbers:
+                self._save_record(key, replace(record, batch_number=None, needs_rescoring=False))
 
     def _import_record(self, original: ClipRecord, file: ClipFile, stamp: bytes) -> ClipRecord | None:
         """Return the record of a known clip that `stamp` imports. A clip that a stamp has dated stays so."""
@@ -304,8 +317,9 @@ class ClipHistory:
         is_stamped = is_current and original.arrival.source == BatchSource.STAMPS
         if source is None or source == original.arrival.source or stamp == original.stamp or is_stamped:
             return None
-        numbers = (original.earlier_batch_number, original.batch_number) if is_current else ()
-        earlier_number = next((number for number in numbers if number is not None), None)
+        is_recorded = original.arrival.source < BatchSource.IMPORT
+        number = original.batch_number if is_recorded else original.earlier_batch_number
+        earlier_number = number if is_current else None
         arrival = self._create_arrival(source, UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
         return ClipRecord(file, arrival, stamp, journal_id, earlier_batch_number=earlier_number)
 

@@ -25,7 +25,7 @@ class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`stamp` is the content of its stamp file. `batch_number` is None while its batch is open.
 
     `offset_s` is its position in that batch. `migrated_label` applies until a label page covers it.
-    `earlier_batch_number` is the batch of this journal that had the clip before its import.
+    `earlier_batch_number` is the recorded batch of this journal that had the clip before its import.
     `needs_rescoring`: the file was completed after its batch had been scored.
     `deleted_minutes` is the journal's counter when a scan first missed all of the recording's files.
     The records of a recording's copies and links have one `recording_id`.
