@@ -172,6 +172,30 @@ def test_a_webhook_with_one_worker_recovers_from_a_stall(harness, monkeypatch, s
     assert harness.outbox.list_pending_alarms() == []
 
 
+@pytest.mark.parametrize(("refusal_s", "refused_count"), [(1, 40), (3, 13), (10, 5), (20, 3)])
+def test_slow_refusals_of_one_worker_delay_new_alarms_by_one_refusal(
+    harness, monkeypatch, refusal_s, refused_count
+):
+    clock, free_s, ends = harness.clock, harness.clock.now_s, []
+
+    def start_request(target, args, daemon):
+        nonlocal free_s
+        is_refused = args[0].alarm_id.startswith("R")
+        free_s = max(free_s, clock.now_s) + refusal_s * is_refused
+        problem = "timeout" if free_s >= clock.now_s + 30 else "HTTP status 500" if is_refused else None
+        ends.append((min(free_s, clock.now_s + 30), webhook_delivery.Outcome(*args, problem)))
+        return SimpleNamespace(start=lambda: None)
+
+    monkeypatch.setattr(webhook_delivery, "Thread", start_request)
+    harness.add_events(*(f"R{index}:1" for index in range(refused_count)))
+    run_requests(harness, ends, 300)
+    for attempt in range(10):
+        harness.add_events(*(f"A{attempt}.{index}:1" for index in range(3)))
+        run_requests(harness, ends, refusal_s + 2)
+        assert len(harness.outbox.list_pending_alarms()) == refused_count
+        run_requests(harness, ends, 37)
+
+
 def test_events_that_hang_delay_no_new_alarm_after_their_timeouts(harness, monkeypatch):
     clock, ends = harness.clock, []
 

@@ -98,7 +98,7 @@ class Deliverer:
         self._delays_s: dict[str, float] = {}  # of the alarms whose last attempt has failed
         self._outcomes: SimpleQueue[Outcome | Exception] = SimpleQueue()
         self._answered_start_s = -math.inf  # of the latest request that has been answered
-        self._is_stalled = False  # A request has timed out, and neither it nor any later one was answered.
+        self._retry_turn_s = -math.inf  # Until then, first attempts precede retries.
         self._overlap_delay_s, self._is_retry_next, self._log_s = MIN_OVERLAP_DELAY_S, False, -math.inf
 
     def add_alarms(self, alarm_ids: Iterable[str]) -> None:
@@ -122,17 +122,21 @@ class Deliverer:
         self._record_outcome(outcome)
 
     def _take_message(self) -> Message | None:
-        """First attempts and retries alternate, so that no number of either delays the other kind.
+        """First attempts and retries alternate, and first attempts get at least half of the time.
 
-        A stalled webhook may still work off every abandoned request, so it gets one retry at a time. First
-        attempts go on: each adds its load only once, and only they can show that single events hang.
+        Invariant: at most one retry waits in the webhook's queue. Another starts only once a later request
+        has overtaken it. First attempts have no such limit, since each adds its load only once.
         """
-        may_retry = not (self._is_stalled and any(alarm_id in self._delays_s for alarm_id in self._starts_s))
+        now_s = time.monotonic()
+        may_retry = all(
+            start_s < self._answered_start_s or alarm_id not in self._delays_s
+            for alarm_id, start_s in self._starts_s.items()
+        )
         while True:
-            is_due = may_retry and bool(self._retries) and self._retries[0].due_s <= time.monotonic()
+            is_due = may_retry and bool(self._retries) and self._retries[0].due_s <= now_s
             if not (is_due or self._ready):
                 return None
-            is_retry = is_due and (self._is_retry_next or not self._ready)
+            is_retry = is_due and (not self._ready or (self._is_retry_next and now_s >= self._retry_turn_s))
             alarm_id = (
                 heapq.heappop(self._retries).alarm_id if is_retry else self._ready.popitem(last=False)[0]
             )
@@ -151,9 +155,7 @@ class Deliverer:
         alarm_id, now_s = outcome.message.alarm_id, time.monotonic()
         start_s, previous_delay_s = self._starts_s.pop(alarm_id), self._delays_s.pop(alarm_id, 0.0)
         if outcome.problem is None or now_s - start_s < REQUEST_TIMEOUT_S:
-            self._answered_start_s, self._is_stalled = max(self._answered_start_s, start_s), False
-        elif start_s > self._answered_start_s:
-            self._is_stalled = True
+            self._answered_start_s = max(self._answered_start_s, start_s)
         if outcome.problem is None:
             self._overlap_delay_s = max(MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR * (now_s - start_s))
             # If an earlier event has arrived during the request, this one must follow it again.
@@ -162,6 +164,8 @@ class Deliverer:
             self._ready[alarm_id] = None
             self._ready.move_to_end(alarm_id, last=False)
             return
+        if previous_delay_s:
+            self._retry_turn_s = now_s + (now_s - start_s)
         self._delays_s[alarm_id] = min(max(2 * previous_delay_s, MIN_RETRY_DELAY_S), MAX_RETRY_DELAY_S)
         heapq.heappush(self._retries, Retry(start_s + self._delays_s[alarm_id], alarm_id))
         if now_s >= self._log_s + LOG_INTERVAL_S:
