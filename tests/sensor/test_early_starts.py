@@ -32,3 +32,12 @@ def test_seconds_between_two_runs_count_as_such_if_the_wall_clock_agrees(wall_st
     network.clock.advance_time(20)
     agent = network.boot_sensor(boot=Boot(b"first", 0.0), wall_offset_s=10**9 + wall_step_s)
     assert agent.journal.get_stamp().minutes - start_minutes == expected_minutes
+
+
+def test_only_a_device_that_has_rebooted_must_run_until_its_ledger_drains():
+    network, results = RadioNetwork(1), []
+    for kernel_id in (b"first", b"first", b"second", b"second", b""):
+        (agent := network.boot_sensor(boot=Boot(kernel_id, 0.0))).stop()
+        agent.host.flush()
+        results.append(agent.budget.may_lose_downtime)
+    assert results == [False, False, True, False, True]

@@ -107,6 +107,13 @@ def test_sensor_votes_on_its_recordings_scores_them_and_survives_outages(tmp_pat
                 lines = [json.loads(await process.stderr.readline()) for _ in range(2)]
             assert [line["message"] for line in lines] == ["ledger_outdated", "wake_ended"]
             assert lines[1]["result"] == "over_budget"
+            process.terminate()
+            await process.communicate()
+            shutil.rmtree(tmp_path / "state")
+            for _ in range(2):  # The first run replaces the lost ledger, and the second shares its kernel.
+                process = await start_sensor("--once")
+                output, log = await asyncio.wait_for(process.communicate(), 120)
+                assert float(output) > 0 and process.returncode == 0 and b"over_budget" in log
 
     async def run_with_clean_up():
         processes = []

@@ -57,7 +57,8 @@ class AirtimeBudget:
     """A sensor cannot see what the link duplicates, so it charges each datagram 1 + max_duplicates times.
 
     `has_missed_time` means that the ledger has not counted all the time before this run, and no
-    gateway has replied since.
+    gateway has replied since. `may_lose_downtime` means that the device has rebooted since the ledger's last
+    run, or cannot tell, so that the time until the next run may not count either.
     """
 
     def __init__(self, store: SensorStore, config: SensorConfig, clock: PersistentClock, boot: Boot) -> None:
@@ -74,6 +75,7 @@ class AirtimeBudget:
         ledger = store.load_row(LEDGER_TABLE, Ledger, create_full_ledger()) or Ledger()
         now_s = self._host.duration_clock.get_time_s()
         self.has_missed_time = not (b"" != boot.kernel_id == ledger.kernel_id and ledger.uptime_s <= now_s)
+        self.may_lose_downtime = not boot.kernel_id or (self.has_missed_time and bool(ledger.kernel_id))
         if self.has_missed_time:
             ledger.kernel_id, ledger.uptime_s = boot.kernel_id, min(boot.start_s, now_s)
         self._ledger, self._clock = ledger, clock

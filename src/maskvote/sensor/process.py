@@ -213,7 +213,8 @@ class SensorProcess:
     def _report_idle_time(self) -> None:
         """The ledger does not drain without power, so the device must first run for long enough."""
         sleep_s = min(self._scheduler.get_sleep_s(), self._agent.listener.get_power_off_s())
-        if self._on_idle is None or self._scan is not None or not sleep_s or self._is_over_budget:
+        needs_uptime = self._is_over_budget and self._agent.budget.may_lose_downtime
+        if self._on_idle is None or self._scan is not None or not sleep_s or needs_uptime:
             return
         if uptime_s := self._agent.budget.get_required_uptime_s():
             self._host.clock.call_later(uptime_s, self._start_scan)

@@ -8,7 +8,7 @@ In these situations the next wake differs from the given time:
 - No gateway answers: the first time in training, if the retry interval is one period, halfway to the
   deadline, whatever the pacing; otherwise after the gateway's retry interval, or 1/16 of the outage so far,
   up to 48 intervals and the longest sleep.
-- Over budget: after the retry interval, within 61 minutes; `--once` keeps running meanwhile.
+- Over budget: after the retry interval, within 61 minutes; after a reboot, `--once` keeps running meanwhile.
 - Spending over 80% of the budget per hour: whole periods later, so that the fleet does not run out together.
 - A cross-check of the gateway that has cost less is due: within a longest sleep, whatever the pacing.
 
