@@ -65,6 +65,7 @@ class Board(ctypes.Structure):
         ("record_event", CFUNCTYPE(None, c_void_p, c_char_p, c_uint32, c_uint32)),
         ("read_battery_percent", CFUNCTYPE(c_uint8, c_void_p)),
         ("software_version", c_char_p),
+        ("counter_id", c_uint32),
     )
 
 

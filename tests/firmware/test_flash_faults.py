@@ -8,18 +8,18 @@ from tests.firmware.board import Flash, Status
 from tests.firmware.layers import start_layers
 from tests.firmware.test_storage import fill_records, start_with_flash
 
-RECORD_NAMES = "small", "large"
+RECORD_SIZES_BYTES = {"first_directory": 200, "small": 200, "large": 5000}
 
 
 def save_records(sensor, rng):
     """Return their contents."""
-    contents = dict(zip(RECORD_NAMES, (rng.randbytes(200), rng.randbytes(5000)), strict=True))
+    contents = {name: rng.randbytes(size_bytes) for name, size_bytes in RECORD_SIZES_BYTES.items()}
     assert all(sensor.save_record(name, content) for name, content in contents.items())
     return contents
 
 
 def load_records(sensor):
-    return {name: sensor.load_record(name) for name in RECORD_NAMES}
+    return {name: sensor.load_record(name) for name in RECORD_SIZES_BYTES}
 
 
 def run_with_worn_block(block_index, function_name):
@@ -37,9 +37,24 @@ def test_no_save_fails_with_a_worn_block(function_name):
         run_with_worn_block(block_index, function_name)
 
 
-@pytest.mark.xfail(strict=True, reason="littlefs cannot relocate its superblock")
-def test_no_save_fails_with_a_worn_superblock():
-    run_with_worn_block(1, "erase")
+@pytest.mark.parametrize("function_name", ["program", "erase"])
+@pytest.mark.parametrize("block_index", [0, 1])
+def test_no_save_fails_with_a_worn_superblock(block_index, function_name):
+    sensor, rng = start_layers(), random.Random(block_index)
+    sensor.flash.worn_blocks[block_index] = function_name
+    for _ in range(100):
+        contents = save_records(sensor, rng)
+    assert sensor.start() is Status.OK and load_records(sensor) == contents
+
+
+def test_the_least_flash_moves_its_busiest_records_and_never_erases_its_superblock():
+    sensor, rng = start_layers(), random.Random(0)
+    sensor.flash.worn_blocks = {0: "erase", 1: "erase"}
+    superblock, erase_count = sensor.flash.data[: 2 * 4096], sensor.flash.erase_count
+    while sensor.flash.erase_count < erase_count + 600:  # littlefs moves its metadata after 500.
+        assert sensor.save_record("ledger", rng.randbytes(250))
+    assert sensor.flash.data[: 2 * 4096] != superblock and not sensor.flash.failed_write_count
+    fill_records(sensor, rng)
 
 
 def test_one_more_block_replaces_a_worn_one_with_all_records_at_their_largest():

@@ -228,3 +228,30 @@ def test_a_damaged_ledger_silences_the_sensor_for_two_hours():
         network.clock.advance_time(sensor.call("maskvote_get_sleep_ms") / 1000)
         assert sensor.call("maskvote_run_wake") == Status.OK and network.clock.time_s < 3 * 3600
     assert network.transmissions[0].time_s >= 7260
+
+
+@pytest.mark.parametrize(
+    ("counter_ids", "is_sleep_counted"), [((7, 7), False), ((7, 8), True), ((0, 0), True)]
+)
+def test_seconds_between_two_starts_count_as_such_with_one_counter_id(counter_ids, is_sleep_counted):
+    sensor = Layers(network := create_network())
+    sensor.board.can_power_off, offsets_s = True, []
+    for sensor.board.counter_id in counter_ids:
+        assert sensor.start("maskvote_start_sensor") is Status.OK
+        offsets_s.append(sensor.call("probe_get_stamp_offset_s"))
+        assert sensor.call("maskvote_run_wake") == Status.OK
+        assert sensor.call("maskvote_prepare_power_off") > 60_000
+        network.clock.advance_time(20)
+    assert (offsets_s[1] > offsets_s[0]) == is_sleep_counted
+
+
+def test_a_silenced_sensor_stays_on_only_after_its_counter_has_restarted():
+    sensor, results = Layers(create_network()), []
+    sensor.board.can_power_off, sensor.board.counter_id = True, 7
+    assert sensor.start("maskvote_start_sensor") is Status.OK
+    sensor.save_record("ledger", b"")
+    for sensor.board.counter_id in (7, 8, 0):
+        assert sensor.start("maskvote_start_sensor") is Status.OK
+        assert sensor.call("maskvote_run_wake") == Status.OK
+        results.append(sensor.call("maskvote_prepare_power_off") > 0)
+    assert results == [True, False, False]

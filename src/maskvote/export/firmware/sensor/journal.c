@@ -41,7 +41,12 @@ static void start_boot(maskvote_journal *journal)
 {
     const uint32_t counter_s = read_counter_s(journal);
     const uint32_t passed_s = counter_s - MASKVOTE_MIN(counter_s, journal->header.counter_s);
-    const bool has_kept_running = counter_s >= MIN_RUNNING_COUNTER_S && passed_s >= MIN_COUNTER_ADVANCE_S;
+    const uint32_t counter_id = journal->storage->board->counter_id, previous_id = journal->header.counter_id;
+    const bool has_kept_running = counter_id && previous_id
+                                      ? counter_id == previous_id
+                                      : counter_s >= MIN_RUNNING_COUNTER_S && passed_s >= MIN_COUNTER_ADVANCE_S;
+    journal->has_same_counter = counter_id && (counter_id == previous_id || !previous_id);
+    journal->header.counter_id = counter_id;
     const uint32_t sleep_s = has_kept_running ? 0 : journal->header.sleep_s;
     journal->offset_s = journal->header.elapsed_s + MASKVOTE_MAX(sleep_s, passed_s) - counter_s;
     journal->header.boot++;

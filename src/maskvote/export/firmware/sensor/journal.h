@@ -32,10 +32,12 @@ typedef struct {
 typedef struct {
     maskvote_storage *storage;
     uint32_t offset_s; /* from the board's counter to the stamps' */
+    bool has_same_counter; /* The board's `counter_id` is that of the last start, or the journal has none. */
     /* The stamps' counter was `elapsed_s` at the board's `counter_s`, before a sleep of `sleep_s`. */
     struct {
         uint32_t journal_id, boot, elapsed_s, counter_s, sleep_s;
         maskvote_label_position labels;
+        uint32_t counter_id; /* the board's; it is 0 in a shorter record */
     } header;
     struct {
         uint32_t journal_id, first_number, next_number;

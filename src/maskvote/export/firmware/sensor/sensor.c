@@ -169,7 +169,8 @@ uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor)
 
 uint32_t maskvote_prepare_power_off(maskvote_sensor *sensor)
 {
-    if (sensor->storage.failure || !sensor->board->can_power_off || sensor->is_over_budget ||
+    const bool needs_uptime = sensor->is_over_budget && !sensor->journal.has_same_counter; /* to drain the ledger */
+    if (sensor->storage.failure || !sensor->board->can_power_off || needs_uptime ||
         maskvote_get_required_uptime_ms(&sensor->budget) || !maskvote_get_power_off_ms(sensor))
         return 0;
     save_clocks(sensor);

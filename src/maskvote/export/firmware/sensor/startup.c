@@ -1,6 +1,5 @@
 #include "startup.h"
 
-#define OWNER_RECORD "owner"
 /* Records are structures as this build lays them out. A change of one needs a new format, and a migration. */
 #define STATE_FORMAT 3
 #define MIN_BLOCK_SIZE_BYTES 512u
@@ -74,8 +73,8 @@ static maskvote_status claim_storage(maskvote_storage *storage, const maskvote_c
 {
     owner_record stored, expected = {STATE_FORMAT, MASKVOTE_CLIP_CAPACITY, config->sensor_index, {0}};
     memcpy(expected.cluster_id, config->cluster_id.data, sizeof expected.cluster_id);
-    if (!maskvote_load_record(storage, OWNER_RECORD, &stored, sizeof stored)) {
-        maskvote_save_record(storage, OWNER_RECORD, &expected, sizeof expected);
+    if (!maskvote_load_record(storage, MASKVOTE_OWNER_RECORD, &stored, sizeof stored)) {
+        maskvote_save_record(storage, MASKVOTE_OWNER_RECORD, &expected, sizeof expected);
         return MASKVOTE_OK;
     }
     if (stored.format != expected.format || stored.clip_capacity != expected.clip_capacity)

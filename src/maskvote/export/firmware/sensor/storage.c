@@ -4,6 +4,11 @@
 #define READ_SIZE_BYTES 16
 #define UNREADABLE_BYTE 0xA5 /* It differs from erased flash, so that littlefs does not program the unit again. */
 #define ERASE_CYCLES_PER_RELOCATION 500
+#define MAX_PATH_SIZE_BYTES 32
+/* littlefs cannot relocate its root directory, so the records are in one or two others. The names from this letter on
+ * take the second. Each then fits half of a 4 KiB block, so that littlefs does not split it. */
+#define SECOND_DIRECTORY_INITIAL 'j'
+#define MIN_SINGLE_DIRECTORY_BLOCK_BYTES 4097u
 
 const char *const maskvote_download_names[] = {"download_0", "download_1"};
 
@@ -87,6 +92,30 @@ static int sync_blocks(const struct lfs_config *config)
     return record_result(config->context, true);
 }
 
+/* Write the path of the record `name`, and return it. */
+static const char *build_path(const maskvote_storage *storage, const char *name, char path[MAX_PATH_SIZE_BYTES])
+{
+    if (!storage->directory_count)
+        return name;
+    path[0] = storage->directory_count > 1 && name[0] >= SECOND_DIRECTORY_INITIAL ? '1' : '0';
+    path[1] = '/';
+    strcpy(path + 2, name);
+    return path;
+}
+
+/* A flash that has its owner in the root directory keeps all of its records there. */
+static void prepare_directories(maskvote_storage *storage)
+{
+    if (maskvote_has_record(storage, MASKVOTE_OWNER_RECORD))
+        return;
+    storage->config.block_cycles = ERASE_CYCLES_PER_RELOCATION;
+    storage->directory_count = storage->config.block_size < MIN_SINGLE_DIRECTORY_BLOCK_BYTES ? 2 : 1;
+    for (char path[] = "0"; path[0] < '0' + storage->directory_count && !storage->failure; path[0]++) {
+        const int error = lfs_mkdir(&storage->file_system, path);
+        record_result(storage, !error || error == LFS_ERR_EXIST);
+    }
+}
+
 maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board, bool levels_wear)
 {
     memset(storage, 0, sizeof *storage);
@@ -115,6 +144,7 @@ maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote
     if (error == LFS_ERR_INVAL && !storage->is_new)
         record_status(storage, MASKVOTE_FOREIGN_GEOMETRY);
     record_result(storage, !error);
+    prepare_directories(storage);
     return storage->failure;
 }
 
@@ -130,7 +160,9 @@ static bool open_file(maskvote_storage *storage, const char *name, int flags)
     if (storage->failure)
         return false;
     storage->file_config.buffer = storage->file_cache;
-    const int error = lfs_file_opencfg(&storage->file_system, &storage->file, name, flags, &storage->file_config);
+    char path[MAX_PATH_SIZE_BYTES];
+    const int error = lfs_file_opencfg(&storage->file_system, &storage->file, build_path(storage, name, path), flags,
+                                       &storage->file_config);
     record_result(storage, !error || error == LFS_ERR_NOENT);
     return !error;
 }
@@ -211,7 +243,8 @@ bool maskvote_save_record(maskvote_storage *storage, const char *name, const voi
     if (storage->failure)
         return false;
     if (!size_bytes) {
-        const int error = lfs_remove(&storage->file_system, name);
+        char path[MAX_PATH_SIZE_BYTES];
+        const int error = lfs_remove(&storage->file_system, build_path(storage, name, path));
         return !record_result(storage, !error || error == LFS_ERR_NOENT);
     }
     const uint32_t checksum = lfs_crc(UINT32_MAX, data, size_bytes);

@@ -10,13 +10,15 @@
 /* A record of up to this size less 4 bytes shares a block with others. A larger one takes whole blocks, and each
  * save erases as many. */
 #define MASKVOTE_CACHE_SIZE_BYTES 256
+#define MASKVOTE_OWNER_RECORD "owner" /* the first one that is saved */
 
 typedef struct {
     const maskvote_board *board;
     /* MASKVOTE_OK until the device or littlefs has failed. Every later call then fails, and the caller must send nothing. */
     maskvote_status failure;
-    bool is_new;           /* The region had no file system at this start. */
-    bool has_failed_write; /* The board has failed to program or erase a block since this start. */
+    bool is_new;             /* The region had no file system at this start. */
+    bool has_failed_write;   /* The board has failed to program or erase a block since this start. */
+    uint8_t directory_count; /* 0 if the records are in the root directory, as release 0.4.0 stored them */
     lfs_t file_system;
     lfs_file_t file;
     struct lfs_config config;
@@ -28,7 +30,8 @@ typedef struct {
 /* The gateways' unfinished downloads. They use free blocks, and are deleted when any record needs those. */
 extern const char *const maskvote_download_names[MASKVOTE_MAX_GATEWAY_COUNT];
 
-/* With `levels_wear`, littlefs moves its metadata at intervals, and eventually takes two more blocks. */
+/* littlefs moves its metadata at intervals. With records in the root directory, that takes two more blocks, and needs
+ * `levels_wear`. */
 maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board, bool levels_wear);
 
 static inline int64_t maskvote_read_counter_ms(const maskvote_storage *storage)
@@ -38,7 +41,8 @@ static inline int64_t maskvote_read_counter_ms(const maskvote_storage *storage)
 
 uint32_t maskvote_count_record_blocks(uint32_t block_size_bytes, size_t size_bytes);
 
-/* Return the record's size, or 0 if it is absent, damaged or above `capacity_bytes`. Unused bytes become 0. */
+/* A `name` has at most 29 characters.
+ * Return the record's size, or 0 if it is absent, damaged or above `capacity_bytes`. Unused bytes become 0. */
 size_t maskvote_load_record(maskvote_storage *storage, const char *name, void *data, size_t capacity_bytes);
 
 /* Return whether the record exists, intact or damaged. */

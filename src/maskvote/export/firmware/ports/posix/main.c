@@ -35,6 +35,18 @@ static uint64_t read_counter_ms(void *context)
     return (uint64_t)now.tv_sec * 1000 + (uint64_t)now.tv_nsec / 1000000;
 }
 
+/* Return the start of the kernel's boot ID, or 0. */
+static uint32_t read_counter_id(void)
+{
+    unsigned counter_id = 0;
+    FILE *file = fopen("/proc/sys/kernel/random/boot_id", "r");
+    if (!file)
+        return 0;
+    const bool is_read = fscanf(file, "%8x", &counter_id) == 1;
+    fclose(file);
+    return is_read ? counter_id : 0;
+}
+
 static void fill_random(void *context, uint8_t *data, size_t size_bytes)
 {
     (void)context;
@@ -141,6 +153,7 @@ int main(int argument_count, char **arguments)
         fputs(USAGE, stderr);
         return 2;
     }
+    board.counter_id = read_counter_id();
     start_sensor(paths[0], paths[1]);
     if (has_recordings && chdir(paths[2]))
         exit_with_error(paths[2], strerror(errno));

@@ -65,6 +65,9 @@ typedef struct {
     /* For `maskvote sensors list`; each may be NULL. A level above 100 means that it is unknown. */
     uint8_t (*read_battery_percent)(void *context);
     const char *software_version; /* at most MASKVOTE_MAX_VERSION_LENGTH printable ASCII characters */
+
+    /* Optional. Two starts with one nonzero value share a counter that has run all the time between them. */
+    uint32_t counter_id;
 } maskvote_board;
 
 #endif
