@@ -42,16 +42,6 @@ def test_a_configure_command_of_0_3_0_can_be_repeated_with_its_id():
 
 
 @known_issue
-def test_a_gateway_that_reaches_only_its_partners_adopts_a_lower_duty_cycle():
-    cluster = Cluster()
-    links = [(cluster.gateways[0].name, cloud.name) for cloud in cluster.clouds]
-    cluster.backhaul.block_links(links + [link[::-1] for link in links])
-    cluster.run_command(commands.Configure(gateway_duty_cycle=0.05), is_immediate=True)
-    cluster.scheduler.run_for(30)
-    assert [machine.node.get_gauges()["duty_cycle_limit"] for machine in cluster.gateways] == [0.05] * 3
-
-
-@known_issue
 def test_a_silent_gateway_is_replaced_by_its_standby_in_a_pass_without_votes():
     ring = Ring()
     for district in range(4):

@@ -51,4 +51,4 @@ def test_a_delayed_report_keeps_the_bounds_of_its_neighbors():
         arrival_s = FIRST_CLIP_S + DAY_S * (9 if day == 1 else day)
         add_report(record, Stamp(1 + day, 1440 * day), arrival_s, day, has_token=day != 1)
     times = get_dates(record)[FIRST_CLIP_S + 9 * DAY_S].clip_times
-    assert FIRST_CLIP_S - 60 <= times.earliest_s and times.latest_s <= FIRST_CLIP_S + 2 * DAY_S + 60
+    assert times.earliest_s >= FIRST_CLIP_S - 60 and times.latest_s <= FIRST_CLIP_S + 2 * DAY_S + 60

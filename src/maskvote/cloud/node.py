@@ -51,6 +51,7 @@ from maskvote.protocol.registry import CloudDirectory, NodeRecord
 from maskvote.protocol.report_backhaul import CatchUpMessage, ReplicationMessage
 from maskvote.protocol.revocation_messages import RevocationsReceipt, SignedRevocations
 from maskvote.runtime.credentials import Credentials
+from maskvote.runtime.duty_cycle_announcer import DutyCycleAnnouncer
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
 
@@ -114,6 +115,8 @@ class CloudNode:
         self._fan_out: FanOut = FanOut(host, config, self.index, self._can_relay, self._get_update_duration_s)
         self.state = ClusterState(self.log)
         compute_specification_hash(self.state.parameters.settings)  # It refuses constants that differ.
+        self._duty_cycle_announcer = DutyCycleAnnouncer(host, self._peers)
+        self._announce_duty_cycle()
         self._stalls = StallRegister(host, self.state)
         self._pauses = PauseTracker(host, self.state)
         self._certifier = Certifier(host, self.state, self.index, self.anchor.cluster_id, signing_key)
@@ -230,6 +233,7 @@ class CloudNode:
         role, index = parse_node_name(identity.name)
         if role == "gateway":
             self._gateway_identities[identity] = None
+            self._duty_cycle_announcer.handle_connect(identity.name)
             self.field.calibrator.connected_gateways.add(index)
             self._publisher.sessions[index] = GatewaySession(identity.name, identity.generation)
             self.recoverer.request_peers.add(identity.name)
@@ -468,6 +472,7 @@ class CloudNode:
         self._pauses.handle_log_change()
         if self._applied_topology != (self.log.get_part_hash("topology"), self.log.is_started):
             self._apply_topology()
+        self._announce_duty_cycle()
         self._certifier.sign_version()
         self._coordinator.reset_round()
         self.revocations.publish_list()  # On a slow line the command would wait behind the new rosters.
@@ -514,6 +519,10 @@ class CloudNode:
         self.host.transport.set_dial_targets(
             {get_cloud_name(index): addresses[index] for index in higher_indexes}
         )
+
+    def _announce_duty_cycle(self) -> None:
+        radio = self.state.parameters.radio
+        self._duty_cycle_announcer.set_duty_cycle(radio.gateway_duty_cycle if radio else 1.0)
 
     def _send_cloud_addresses(self, peers: list[str]) -> None:
         if any(record.generation for record in self.state.topology.clouds):

@@ -20,6 +20,8 @@ from enum import Enum
 from operator import itemgetter
 from typing import Any
 
+from msgspec.structs import replace
+
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.training.plan_radio import CREDIT_LIFETIME_S, DUTY_CYCLE_WINDOW_S, RadioSettings
 
@@ -54,6 +56,8 @@ class DutyCycleLimiter:
     def __init__(self, get_time_s: Callable[[], float]) -> None:
         self.set_clock(get_time_s, get_time_s())
         self.radio = RadioSettings()
+        self._configured: RadioSettings | None = None
+        self._ceiling = 1.0
         self._airtime_s_per_byte, self._credit_s_per_byte = 0.0, math.inf
         self._airtimes_s: dict[int, float] = {}  # by bucket
         # The simulator's relay would otherwise wait for a suppressed reply in wall-clock time.
@@ -66,7 +70,20 @@ class DutyCycleLimiter:
         self._get_time_s, self._start_s, self._max_reordering_s = get_time_s, start_s, max_reordering_s
         self._unspent: list[_Interval] = [(start_s, math.inf)]
 
+    @property
+    def configured_duty_cycle(self) -> float:
+        return 1.0 if self._configured is None else self._configured.gateway_duty_cycle
+
+    def set_ceiling(self, duty_cycle: float) -> None:
+        """Use at most `duty_cycle`, whatever `set_radio` allows."""
+        is_changed, self._ceiling = duty_cycle != self._ceiling, duty_cycle
+        if is_changed and self._configured is not None:
+            self.set_radio(self._configured)
+
     def set_radio(self, radio: RadioSettings) -> None:
+        self._configured = radio
+        if self._ceiling < radio.gateway_duty_cycle:
+            radio = replace(radio, gateway_duty_cycle=self._ceiling)
         self.radio, self._airtime_s_per_byte = radio, 8 / radio.bits_per_second
         self._credit_s_per_byte = self._airtime_s_per_byte / radio.sustained_duty_cycle
 

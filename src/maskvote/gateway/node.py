@@ -18,6 +18,7 @@ from maskvote.gateway.broadcast_windows import WINDOW_TABLE
 from maskvote.gateway.download_progress import ProgressNotifier
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.pair_keys import decrypt_assignment, list_replaced_sensors, patch_assignment
+from maskvote.gateway.peer_duty_cycles import PeerDutyCycles
 from maskvote.gateway.report_relay import RELAY_TABLES
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.revocations import REVOCATION_TABLE, RevocationStore
@@ -30,6 +31,7 @@ from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.protocol.registry import CloudDirectory
 from maskvote.protocol.report_backhaul import GatewayReportRequest
 from maskvote.protocol.revocation_messages import RevocationsPatch, RevocationsRequest, SignedRevocations
+from maskvote.runtime.duty_cycle_announcer import DutyCycleAnnouncer
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
 
@@ -67,6 +69,8 @@ class GatewayNode:
         self._uninformed_clouds: tuple[str, ...] = ()
         self._progress = ProgressNotifier(host)
         host.on_partial_read = self._progress.handle_partial_read
+        self._duty_cycles = PeerDutyCycles(host, self.intake.duty_cycle)
+        self._duty_cycle_announcer = DutyCycleAnnouncer(host, self._peers)
         self._reporter = Reporter(self._held, self.intake)
 
     @property
@@ -98,6 +102,9 @@ class GatewayNode:
             self._send_state((identity.name,), self._held.build_cohort_position(self._vote_log.payloads))
             self._send_cloud_records((identity.name,))
             self.intake.reports.handle_session_change(identity.name)
+        self._duty_cycle_announcer.handle_connect(identity.name)
+        self._duty_cycles.record_limit(identity.name, 1.0)
+        self._update_duty_cycle()
         self._districts.start_exchanges(identity.name, is_new_session=True)
         if identity.name in self._unreachable_partners:
             self._report_partners()
@@ -107,11 +114,16 @@ class GatewayNode:
         self._forget_leader(peer)
         self.intake.reports.handle_session_change(peer)
         self._districts.stop_exchanges(peer)
+        self._update_duty_cycle()
         self._check_catch_up()
         if peer not in CLOUD_NAMES:
             self.host.clock.call_later(PARTNER_REPORT_DELAY_S, partial(self._report_partners, {peer}))
 
     def handle_message(self, peer: str, message: Any) -> None:
+        if isinstance(message, messages.DutyCycleLimit):
+            self._duty_cycles.record_limit(peer, message.duty_cycle)
+            self._update_duty_cycle()
+            return
         if peer not in CLOUD_NAMES:
             self._handle_partner_message(peer, message)
             return
@@ -178,8 +190,15 @@ class GatewayNode:
         if peer == self.intake.leader:
             self.intake.set_leader(None)
             self._finish_update()
+            self._update_duty_cycle()
 
-    def _handle_partner_message(self, peer: str, message: messages.GatewayToGatewayMessage) -> None:
+    def _update_duty_cycle(self) -> None:
+        self._duty_cycles.update_ceiling(self.intake.leader is not None, self._peers)
+        self._duty_cycle_announcer.set_duty_cycle(self.intake.duty_cycle.configured_duty_cycle)
+
+    def _handle_partner_message(
+        self, peer: str, message: messages.ReplicationMessage | messages.StandbyRadioUse
+    ) -> None:
         district = self._districts.get_district(message.district)
         identity, record = self._peers.get(peer), district and district.partner_record
         # A revoked partner's session may still deliver messages while it closes.
@@ -281,6 +300,7 @@ class GatewayNode:
             merge_timeout_s = max(self._config.link_timeout_s, self.intake.parameters.round_period_s)
             self.host.clock.call_later(merge_timeout_s, self._handle_merge_timeout)
         self.intake.set_leader(peer)
+        self._update_duty_cycle()
         self._send_state((peer,))
         self._uninformed_clouds = tuple(name for name in CLOUD_NAMES if name != peer)
         if not self.is_serving or not update.certified.version.is_training:
@@ -340,6 +360,8 @@ class GatewayNode:
                 self._vote_log.rewrite_votes()
             case _ if table == WINDOW_TABLE:
                 self.intake.broadcast_windows.write_row()
+            case storage.PEER_DUTY_CYCLE_TABLE:
+                self._duty_cycles.write_row()
             case storage.ABSTENTION_TABLE:
                 self._vote_log.rewrite_abstentions()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:

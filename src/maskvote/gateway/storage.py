@@ -14,6 +14,7 @@ from maskvote.training.cohort import Cohort
 
 CLUSTER_TABLE, ROUND_TABLE, ASSIGNMENT_TABLE = "cluster", "round_update", "assignment"
 RELEASE_TABLE, LEVELS_TABLE, VOTE_TABLE = "release", "levels", "vote_batches"
+PEER_DUTY_CYCLE_TABLE = "peer_duty_cycle"
 RECENT_TABLE, PENDING_TABLE, ABSTENTION_TABLE = "recent_uncounted", "pending_uncounted", "abstentions"
 
 RowT = TypeVar("RowT")
@@ -64,6 +65,7 @@ _MIGRATIONS: dict[str, list[RowMigration]] = {
     RECENT_TABLE: [],
     PENDING_TABLE: [],
     ABSTENTION_TABLE: [],
+    PEER_DUTY_CYCLE_TABLE: [],
 }
 
 

@@ -30,6 +30,7 @@ from maskvote.protocol.stages import Stage
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
 from maskvote.training.cohort import RING_SIZE, Cohort, CohortPlan
+from maskvote.training.plan_radio import MIN_DUTY_CYCLE
 
 MAX_UNCOUNTED_BATCH_SIZE = 512  # A new leader decodes one batch from every gateway at once.
 MAX_CHANNEL_OCCUPANCY = 1e9
@@ -131,6 +132,12 @@ class StandbyRadioUse(Message, frozen=True, tag=79):
 
     district: int
     sizes_bytes: dict[Count, dict[int, Count]]
+
+
+class DutyCycleLimit(Message, frozen=True, tag=78):
+    """The configured duty cycle as a cloud node or a partner knows it, for a gateway without a leader."""
+
+    duty_cycle: Annotated[float, msgspec.Meta(ge=MIN_DUTY_CYCLE, le=1)]
 
 
 class CohortPosition(msgspec.Struct, frozen=True, array_like=True):
@@ -494,6 +501,7 @@ CloudToCloudMessage = (
 CloudToGatewayMessage = (
     WitnessRequest
     | CloudAddresses
+    | DutyCycleLimit
     | RoundSchedule
     | Resignation
     | LineProbe
@@ -526,7 +534,7 @@ GatewayToCloudMessage = (
     | GatewayReportReply
 )
 ReplicationMessage = VoteInventory | VoteCopies | VoteCopiesReceipt | HeldVotes
-GatewayToGatewayMessage = ReplicationMessage | StandbyRadioUse
+GatewayToGatewayMessage = ReplicationMessage | StandbyRadioUse | DutyCycleLimit
 
 # By (sender role, receiver role). Any other type fails to decode, so a gateway cannot speak as a cloud node.
 DECODERS: dict[tuple[Role, Role], msgspec.msgpack.Decoder[Any]] = {
