@@ -1,0 +1,22 @@
+# A gateway without a leader kept a higher duty cycle
+
+**Found by** a review of the fault model, whose argument ignored partners and followers.
+
+**Symptom.** `configure` lowered the duty cycle, and a gateway that reached only its partners or a follower kept transmitting under the earlier limit.
+
+**Cause.** Only the leader's assignment carried the value.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Sign the value in each version | It changes the certificates that sensors of 0.4.0 verify |
+| Take the lowest value of any peer, and pass that on | In an outage of the cloud, one lying gateway would throttle the whole fleet |
+| Believe a partner whenever there is no leader | A liar could delay the alarms that a lone cloud node would list |
+| **Believe any cloud node, and a partner only while none is connected** | Chosen. The gateway then forwards no alarm anyway |
+
+**Fix.** Cloud nodes and gateways announce the configured value at each session's start and after each change. A gateway without a leader uses the lower one, stores it, and drops it at the next leader's update.
+
+**Cost.** One message of about 12 bytes per session and change. A lying gateway can throttle a partner that reaches no cloud node, until it reaches one.
+
+**Test.** `tests/gateway/test_peer_duty_cycles.py`.
