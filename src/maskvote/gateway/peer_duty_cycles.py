@@ -14,13 +14,14 @@ from maskvote.runtime.host import Host
 
 
 class PeerDutyCycles:
-    """Invariant: the stored row is the limiter's `ceiling` while that is in effect, so a restart keeps it."""
+    """Invariant: the stored row is the limiter's ceiling, so that a restart keeps it. 1 means none."""
 
     def __init__(self, host: Host, limiter: DutyCycleLimiter) -> None:
         self._host, self._limiter = host, limiter
         self._limits: dict[str, float] = {}  # by peer
         self._earlier_limit = self._stored_limit = storage.load_row(host, PEER_DUTY_CYCLE_TABLE, float) or 1.0
         limiter.set_ceiling(self._stored_limit)
+        self.write_row()
 
     def record_limit(self, peer: str, duty_cycle: float) -> None:
         self._limits[peer] = duty_cycle

@@ -13,6 +13,8 @@ set(CMAKE_C_STANDARD 99)
 set(CMAKE_C_EXTENSIONS OFF)
 set(is_gcc_or_clang "$<C_COMPILER_ID:GNU,Clang,AppleClang>")
 add_compile_options("$<${is_gcc_or_clang}:-ffunction-sections;-fdata-sections>")
+# Moving code out of loops costs about 1 kB of flash, for the registers that it spills.
+add_compile_options("$<$<AND:$<C_COMPILER_ID:GNU>,$<CONFIG:MinSizeRel>>:-fno-move-loop-invariants;-fno-tree-loop-im>")
 add_subdirectory(dependencies)
 # The workspaces are unions of buffers of different types.
 add_compile_options("$<${is_gcc_or_clang}:-fno-strict-aliasing;-fno-math-errno>"
