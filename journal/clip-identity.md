@@ -37,7 +37,4 @@ which is the first option's case, so the histories now operate only on scanned f
 
 With 20,000 clips, a scan that finds a new one took 0.73 to 0.80 CPU seconds in the history, against 0.41 to 0.43 in 0.4.0, in two alternating runs on a busy host. With 100 clips, both take under 5 ms.
 
-## Still open
-
-A report cannot withdraw a batch. A clip that is imported after it was reported is therefore in two batches, and `evaluate` counts it twice (`test_a_second_import_with_alarms_reports_each_clip_once`).
-Reporting the earlier batch again without a score might do, but the cloud takes such nights for a silent recorder. That was not tried.
+A clip that is imported after it was reported [counted twice](bugs/repeated-import-counts-twice.md) at first.

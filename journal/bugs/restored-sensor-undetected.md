@@ -6,6 +6,6 @@
 
 **Cause.** Only a gateway detected the reused boots, from its own queue. The old arrivals of higher boots then bounded the new stamps.
 
-**Fix.** The cloud detects a reused batch number, or a token that follows the arrival of a later stamp, and tells the gateways. The sensor starts a new journal at its next report. Still open: the one or two reports before that keep wrong nights in the abandoned journal, and can move its earlier ones (`test_the_abandoned_journal_of_a_restored_sensor_keeps_its_nights`).
+**Fix.** The cloud detects a reused batch number, or a token that follows the arrival of a later stamp, and tells the gateways. The sensor starts a new journal at its next report. The one or two reports before that [moved its earlier nights](restored-sensor-moves-earlier-nights.md).
 
 **Test.** `test_a_gateway_without_the_earlier_reports_learns_of_a_restored_sensor_from_the_cloud`.
