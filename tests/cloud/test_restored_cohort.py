@@ -46,6 +46,23 @@ def test_first_round_after_a_restore_closes_at_its_deadline(option):
     assert measure_stall_periods(**({option: True} if option else {})) < 1.5
 
 
+@pytest.mark.parametrize("lost_round_count", [10, 11], ids=["last_round", "finished"])
+def test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitation(lost_round_count):
+    cluster = create_cohort_cluster()
+    step = cluster.state.version.publication.step
+    cluster.run_command(commands.Configure(rounds=step + 11), is_immediate=True)
+    backup = cluster.take_backup()
+    cluster.scheduler.run_for(cluster.state.open_round.wait_s)
+    commit_rounds(cluster, step + lost_round_count - cluster.state.version.publication.step)
+    assert cluster.state.version.is_training == (lost_round_count == 10)
+    restore_after_disk_loss(cluster, backup)
+    assert cluster.state.open_round.wait_s >= cluster.state.cohort.plan.max_sleep_s
+    cluster.scheduler.run_for(cluster.state.open_round.wait_s)
+    commit_rounds(cluster, 3)
+    for record in cluster.list_rounds()[-3:]:
+        assert int.from_bytes(record.counted).bit_count() == record.invited_count
+
+
 def test_invitations_of_the_backup_would_stall_the_round(monkeypatch):
     monkeypatch.setattr(recovery, "build_resumed_cohort_parts", lambda *_: {})
     assert measure_stall_periods() > 4

@@ -12,6 +12,7 @@ from maskvote.cloud.state import commands
 from maskvote.cloud.state.trusted_clips import get_shared_clip_groups
 from maskvote.gateway.reporter import Reporter
 from maskvote.gateway.sensor_updates import UpdateCache
+from maskvote.gateway.wakes import WakePlanner
 from maskvote.model.clips import LabelledClips, encode_clips
 from maskvote.protocol import review_messages
 from maskvote.protocol.bitmaps import decode_bitmap
@@ -59,6 +60,23 @@ def test_every_sensor_votes_with_the_teacher_of_the_labelled_rounds():
     }
     assert len(cluster.events["teacher_accepted"]) == 9
     assert cluster.state.review.teacher is None
+
+
+@pytest.mark.parametrize("version", [0, 2])
+def test_idle_sensors_keep_their_poll_interval_after_a_rollback_to_a_labelled_round(monkeypatch, version):
+    cluster, sleeps_s, plan_wake = start_review(), [], WakePlanner.plan_wake
+    cluster.finish_schedule()
+    cluster.run_command(commands.RollBack(version))
+    max_sleep_s = cluster.state.cohort.plan.max_sleep_s
+    cluster.scheduler.run_for(max_sleep_s)
+
+    def record_sleep(*arguments, **options):
+        sleeps_s.append((plan := plan_wake(*arguments, **options)).sleep_s)
+        return plan
+
+    monkeypatch.setattr(WakePlanner, "plan_wake", record_sleep)
+    cluster.scheduler.run_for(max_sleep_s)
+    assert min(sleeps_s) > 0 and len(sleeps_s) <= 6 * len(cluster.sensors)
 
 
 def test_a_fleet_without_labels_trains_from_version_0():

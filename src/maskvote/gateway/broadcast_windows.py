@@ -10,7 +10,7 @@ from maskvote.protocol.broadcast_address import parse_broadcast_address
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 from maskvote.runtime.host import Host
-from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.migrations import keep_row, migrate_table
 from maskvote.training.plan_radio import RadioSettings
 
 WINDOW_TABLE = "broadcast_windows"
@@ -50,7 +50,8 @@ class BroadcastWindows:
         if config.broadcast_address:
             parse_broadcast_address(config.broadcast_address)
         self.offset_s = host.schedule_clock.get_time_s() - host.duration_clock.get_time_s()
-        migrate_table(host.store, WINDOW_TABLE)
+        # Format 2 makes maskvote 0.4.0 refuse the directory, whose newer tables it would ignore.
+        migrate_table(host.store, WINDOW_TABLE, [keep_row])
         stored = storage.load_row(host, WINDOW_TABLE, dict[int, Audience]) or {}
         self._last_window_s = now_s = self.get_time_s()
         self._audiences = {key: value for key, value in stored.items() if 0 < key - now_s < 2 * MAX_SLEEP_S}

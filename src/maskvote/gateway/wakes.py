@@ -135,10 +135,11 @@ class WakePlanner:
         """Return the time until the sensor's next invitation, or None if it must poll first."""
         period_s, invitations = self._intake.parameters.round_period_s, district.invitations
         periods = invitations.count_sleep_periods(position, self._intake.attempt, is_voting)
-        if (review := district.review_invitations) is not None:
-            review_periods = (
-                self._intake.count_later_rounds() - self._intake.parameters.settings.review_round_count
-            )
+        review_periods = (
+            self._intake.count_later_rounds() - self._intake.parameters.settings.review_round_count
+        )
+        # No review is ahead if that is negative, as after a finished schedule's rollback to a labelled round.
+        if (review := district.review_invitations) is not None and review_periods >= 0:
             if not review.mark_invited(0).item(position):
                 review_periods += 1 + review.count_sleep_periods(position, 0, False)
             # An earlier wake stays, since the last labelled round invites further sensors if it is delayed.

@@ -14,6 +14,11 @@ FORMAT_COPY_COUNT = 2  # No peer could repair this row.
 RowMigration = Callable[[int, bytes], bytes | None]
 
 
+def keep_row(_: int, value: bytes) -> bytes:
+    """The next format only appends fields that have defaults, or has other tables beside this one."""
+    return value
+
+
 def migrate_table(store: Store, table: str, migrations: Sequence[RowMigration] = ()) -> None:
     """Bring the rows of `table` to format 1 + len(migrations). Call it at start, before the first read.
 

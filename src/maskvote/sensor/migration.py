@@ -7,7 +7,7 @@ import msgspec
 from maskvote.model.mask import Publication
 from maskvote.protocol.keys import KeySet
 from maskvote.protocol.releases import Release
-from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.migrations import keep_row, migrate_table
 from maskvote.runtime.store import Store
 from maskvote.sensor import state
 from maskvote.sensor.clip_migration import migrate_clips
@@ -48,11 +48,6 @@ def _assign_download(_: int, value: bytes) -> bytes | None:
     return encode_row({source[0]: (etag, data)}) if source else None
 
 
-def _keep_row(_: int, value: bytes) -> bytes:
-    """The next format only appends fields that have defaults."""
-    return value
-
-
 def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) -> None:
     """Call this before the first read. The changes become durable together, with the next sync."""
 
@@ -78,11 +73,11 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
         )
 
     migrate_table(store, state.RELEASE_TABLE, [convert_release])
-    migrate_table(store, state.VERSION_TABLE, [convert_version, _keep_row])
+    migrate_table(store, state.VERSION_TABLE, [convert_version, keep_row])
     migrate_table(store, state.VOTE_TABLE, [drop_kept_vote])
     migrate_table(store, state.DOWNLOAD_TABLE, [lambda _, __: None, _assign_download])
-    migrate_table(store, state.LEDGER_TABLE, [_keep_row, _keep_row, _convert_ledger])
-    migrate_table(store, state.WAKE_TABLE, [_keep_row, _drop_cross_check_fields])
+    migrate_table(store, state.LEDGER_TABLE, [keep_row, keep_row, _convert_ledger])
+    migrate_table(store, state.WAKE_TABLE, [keep_row, _drop_cross_check_fields])
     store.delete("update_checks")
     migrate_clips(store)
     for table in (

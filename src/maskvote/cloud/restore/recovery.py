@@ -3,7 +3,6 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
-from statistics import median_low
 from typing import cast
 
 import msgspec
@@ -18,7 +17,7 @@ from maskvote.cloud.commands.nodes import adopt_cloud_registry
 from maskvote.cloud.commands.restore import build_recovered_releases
 from maskvote.cloud.reports.catch_up import CatchUp
 from maskvote.cloud.reports.pending_reports import PENDING_REPORTS_PART, PendingReports, get_pending_reports
-from maskvote.cloud.restore.cohort_recovery import build_resumed_cohort_parts
+from maskvote.cloud.restore.cohort_recovery import build_resumed_cohort_parts, describe_lost_plan
 from maskvote.cloud.restore.revocation_adoption import adopt_revocations, amend_state, select_revocations
 from maskvote.cloud.rounds.proposer import DoneCallback
 from maskvote.cloud.state import commands
@@ -270,9 +269,9 @@ class Recoverer:
         record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
         change = build_command_change(state, self._anchor, operator, request, now_s, True, prepared)
-        lost_sleep_s = median_low([sleep_s for sleep_s in self.max_sleeps_s.values() if sleep_s] or [0.0])
+        lost_plan = describe_lost_plan(state, self.cohort_positions, self.max_sleeps_s.values())
         version_parts = build_version_change(
-            state, state.learning, now_s, has_release=True, lost_sleep_s=lost_sleep_s
+            state, state.learning, now_s, has_release=True, lost_plan=lost_plan
         ).parts
         topology, version = change.parts["topology"], version_parts["version"]
         assert isinstance(topology, Topology) and isinstance(version, Version)

@@ -13,7 +13,7 @@ from maskvote.consensus.storage import read_row
 from maskvote.protocol.backhaul_messages import RoundDelay, StallReport
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
 from maskvote.runtime.host import Host
-from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.migrations import keep_row, migrate_table
 
 STALL_TABLE = "stall_report"
 
@@ -25,7 +25,8 @@ class StallRegister:
 
     def __init__(self, host: Host, state: ClusterState) -> None:
         self._host, self._state = host, state
-        migrate_table(host.store, STALL_TABLE)
+        # Format 2 makes maskvote 0.4.0 refuse the directory, whose newer tables it would ignore.
+        migrate_table(host.store, STALL_TABLE, [keep_row])
         self._report: StallReport = read_row(host.store, STALL_TABLE, 0, StallReport) or StallReport()
 
     def get_delay(self) -> RoundDelay | None:

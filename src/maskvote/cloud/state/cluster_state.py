@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Literal, TypeVar, cast
+from typing import Any, Literal, NamedTuple, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -415,6 +415,20 @@ def _estimate_added_missed_share(
     return share
 
 
+class LostPlan(NamedTuple):
+    """In a restore, what the sensors' wakes were planned from.
+
+    The fleet was up to `round_count` rounds ahead of the backup. With `is_idle`, it may have had no round.
+    """
+
+    max_sleep_s: float = 0.0
+    round_count: int = 0
+    is_idle: bool = False
+
+
+_NO_LOST_PLAN = LostPlan()
+
+
 def _plan_open_round(
     state: ClusterState,
     learning: LearningState,
@@ -425,6 +439,7 @@ def _plan_open_round(
     max_sleep_s: float,
     now_s: float,
     cluster_time_s: float,
+    lost_plan: LostPlan,
 ) -> OpenRound:
     """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them.
 
@@ -446,7 +461,7 @@ def _plan_open_round(
     )
     is_faster = parameters.round_period_s < current.round_period_s or new_size > old_size
     # A sensor without a further invitation in the schedule sleeps until the rollout.
-    old_round_count = current.settings.round_count - state.version.publication.step
+    old_round_count = current.settings.round_count - state.version.publication.step - lost_plan.round_count
     is_longer = parameters.settings.round_count - learning.publication.step > old_round_count - closes_round
     has_cohort = old_size < sensor_count
     sleep_round_count = max_sleep_s / current.round_period_s if has_cohort else 1
@@ -458,7 +473,7 @@ def _plan_open_round(
     )
     if candidate_wait_s is not None:
         wait_s = max(wait_s, candidate_wait_s)
-    elif is_idle or learning.is_finished or misses_invitations:
+    elif is_idle or lost_plan.is_idle or learning.is_finished or misses_invitations:
         wait_s = max(wait_s, max_sleep_s)
     elif is_faster:
         wait_s = max(
@@ -531,7 +546,7 @@ def build_version_change(
     local_label_share: float | None = None,
     precedes_contacts: bool = False,
     cluster_time_s: float | None = None,
-    lost_sleep_s: float = 0.0,
+    lost_plan: LostPlan = _NO_LOST_PLAN,
 ) -> Change:
     """Return the change that ends the open round and publishes `learning`.
 
@@ -541,7 +556,6 @@ def build_version_change(
     `local_label_share` is that of ReviewState, if the round has measured it. With `precedes_contacts`, hardly
     any sensor has a wake yet, so the first contacts start again, and no round waits for sleeping sensors.
     `cluster_time_s` selects the day's NextCohort, and defaults to `now_s`, which is this node's own time.
-    In a restore, `lost_sleep_s` is the longest sleep of the plan that the gateways hold.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
     fleet = state.next_fleet if fleet is None else fleet
@@ -579,7 +593,7 @@ def build_version_change(
     else:
         planner = state.compute_cached("planner", ["parameters", "fleet", "topology"], build_planner)
     inputs = CohortInputs(parameters, fleet, topology or state.topology, learning.publication.step)
-    earlier_sleep_s = max(_compute_earlier_sleep_s(state, now_s), lost_sleep_s)
+    earlier_sleep_s = max(_compute_earlier_sleep_s(state, now_s), lost_plan.max_sleep_s)
     max_sleep_s = max(state.cohort.plan.max_sleep_s, earlier_sleep_s)
     missed_share = _estimate_added_missed_share(state, learning, inputs, planner, closes_round, max_sleep_s)
     early_start = EarlyStart(None, None)
@@ -603,6 +617,7 @@ def build_version_change(
             max_sleep_s,
             now_s,
             cluster_time_s or now_s,
+            lost_plan,
         ),
         parameters.round_period_s,
     )
