@@ -30,4 +30,14 @@ A position that over 1,024 simultaneous alarms share still links none, since it 
 | 200,000 in rain | 2.5, a group of 199,991 | 6.3, at most 107 in a group |
 | 10,000 within 300 m | 0.23, no group | 0.015, one group |
 
+A storm's load test then showed what each poll of the events pays while one chain spans the fleet. These are CPU seconds for the groups of the 300 latest alarms, among 1,000,000 sensors:
+
+| Open alarms | Searching link by link | Querying the sites per point, and selecting all alarms once a search is long |
+|---|---|---|
+| 1,000 | 0.14 to 0.15 | 0.007 to 0.009 |
+| 30,000 | 1.1 to 1.4 | 0.16 to 0.17 |
+| 100,000 | 14 to 18 | 1.7 to 1.8, which a leaner sequential pass had lowered from 2.1 to 2.7 |
+
+Most of the rest is that pass. Keeping its state between polls was not built: a peer's earlier time of an alarm reorders its input, so it needs a rollback.
+
 **Tests.** `tests/dispatch/test_groups.py` has a chain, random rain, crowds against a naive search, and past alarms.

@@ -4,11 +4,13 @@ import math
 import random
 from itertools import combinations
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from scipy.spatial import KDTree
 
 from maskvote.cloud.dispatch.actions import ActionTable
 from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT
@@ -62,6 +64,12 @@ def test_a_chain_of_alarms_forms_no_group_that_is_too_wide_to_close():
     """The alarms are 150 m apart in a line, and the group radius is 200 m."""
     alarms = [(150 * index, 0, 0, 9) for index in range(20)]
     assert compute_groups(alarms, list(range(20))) == [0] * 7 + [7] * 7 + [14] * 6
+
+
+def test_a_long_chain_needs_no_search_step_per_link(monkeypatch):
+    monkeypatch.setattr("maskvote.cloud.dispatch.groups.KDTree", build_tree := Mock(wraps=KDTree))
+    assert compute_groups([(150 * index, 0, 0, 9) for index in range(700)], [-1]) == [693]
+    assert build_tree.call_count < 20
 
 
 @pytest.mark.parametrize("seed", range(5))

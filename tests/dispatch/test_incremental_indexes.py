@@ -117,9 +117,10 @@ def test_an_updated_stream_has_the_order_and_the_cursors_of_a_sort_of_all_events
         assert stream.list_sensor_events(1, 200) == [e for e in events if e.sensor_id == "sensor-1"]
 
 
-@pytest.mark.parametrize("max_pair_count", [linked_alarms.MAX_PAIR_COUNT, 3])
-def test_the_linked_sensors_give_the_groups_of_the_whole_history(max_pair_count, monkeypatch):
-    monkeypatch.setattr(linked_alarms, "MAX_PAIR_COUNT", max_pair_count)
+@pytest.mark.parametrize("limits", [{}, {"MAX_PAIR_COUNT": 3}, {"MIN_SEARCH_BUDGET": 600}])
+def test_the_linked_sensors_give_the_groups_of_the_whole_history(limits, monkeypatch):
+    for name, value in limits.items():
+        monkeypatch.setattr(linked_alarms, name, value)
     for seed in range(3):
         *_, snapshot = iterate_histories(seed)
         keys = snapshot.spans.keys[snapshot.spans.keys & SILENCE_BIT == 0]

@@ -15,31 +15,41 @@ def join_within_extent(
     Each alarm in turn joins its linked groups, from the oldest on, unless two members would be too far apart.
     Invariant: the groups of the earlier alarms do not depend on a later one, except that it may merge them.
     """
-    points = list(map(tuple, points_m.tolist()))
-    firsts, members = list(range(len(points))), [[index] for index in range(len(points))]
-    reaches_m = [0.0] * len(points)  # by first alarm: its distance from the farthest member
+    points = list(zip(*points_m.T.tolist(), strict=True))
+    # A merged group points to the older one. The other two are by a group's first alarm.
+    parents, members = list(range(len(points))), dict[int, list[tuple[float, ...]]]()
+    reaches_m = [0.0] * len(points)  # the distance from the farthest member
+
+    def find_first(alarm: int) -> int:
+        while (parent := parents[alarm]) != alarm:
+            parents[alarm] = alarm = parents[parent]
+        return alarm
 
     def merge_groups(first: int, second: int) -> bool:
         """`first` is the older group. The triangle inequality spares most comparisons of members."""
-        added = [points[index] for index in members[second]]
-        reach_m = max(map(math.dist, added, repeat(points[first])))
-        if reach_m + reaches_m[first] > max_extent_m:
-            held = [points[index] for index in members[first]]
-            if any(max(map(math.dist, held, repeat(point))) > max_extent_m for point in added):
+        origin, added = points[first], members.get(second)
+        if added is None:
+            added, reach_m = [points[second]], math.dist(points[second], origin)
+        else:
+            reach_m = max(map(math.dist, added, repeat(origin)))
+        if reach_m > max_extent_m:
+            return False
+        held, slack_m = members.setdefault(first, [origin]), max_extent_m - reaches_m[first]
+        for point in added if reach_m > slack_m else ():
+            if math.dist(point, origin) > slack_m and max(map(math.dist, held, repeat(point))) > max_extent_m:
                 return False
-        reaches_m[first] = max(reaches_m[first], reach_m)
-        for index in members[second]:
-            firsts[index] = first
-        members[first] += members[second]
-        members[second] = []
+        held += added
+        parents[second], reaches_m[first] = first, max(reaches_m[first], reach_m)
         return True
 
     later, earlier = links[:, np.argsort(links[0], kind="stable")]
     bounds, neighbors = later.searchsorted(np.arange(len(points) + 1)).tolist(), earlier.tolist()
     refused = set[tuple[int, int]]()  # Groups only grow, so a refusal is final.
-    for alarm, (start, stop) in enumerate(pairwise(bounds)):
-        for other in sorted(set(map(firsts.__getitem__, neighbors[start:stop]))):
-            pair = min(other, firsts[alarm]), max(other, firsts[alarm])
-            if pair not in refused and not merge_groups(*pair):
+    for first, (start, stop) in enumerate(pairwise(bounds)):
+        for other in sorted(set(map(find_first, neighbors[start:stop]))) if start < stop else ():
+            pair = (other, first) if other < first else (first, other)
+            if pair not in refused and merge_groups(*pair):
+                first = pair[0]
+            else:
                 refused.add(pair)
-    return firsts
+    return list(map(find_first, range(len(points))))

@@ -27,6 +27,7 @@ MAX_GROUP_RADII = 5
 MAX_COINCIDENT_COUNT, POSITION_RESOLUTION_M = 1024, 0.1
 # The pairs grow quadratically, so only this many simultaneous alarms of a cell search for their links.
 MAX_CELL_ALARM_COUNT = 32
+MAX_SEARCH_STEP_COUNT = 8
 
 Indexes = NDArray[np.intp]
 
@@ -136,9 +137,12 @@ def _find_hosts(alarms: _Alarms, radius_m: float) -> Indexes:
 def _find_links(alarms: _Alarms, frontier: Indexes, radius_m: float) -> Indexes:
     """Return intp[2, n] with the later and the earlier alarm of each link that `frontier` reaches."""
     sensors, points_m, opened_s, ended_s = alarms
-    tree, found = KDTree(points_m, balanced_tree=False, compact_nodes=False), []
+    tree, found = KDTree(points_m, balanced_tree=False, compact_nodes=False), list[Indexes]()
     is_visited = np.zeros(len(points_m), np.bool_)
     while len(frontier):
+        if len(found) == MAX_SEARCH_STEP_COUNT:  # A long chain: search from all simultaneous alarms at once.
+            is_simultaneous = (opened_s <= ended_s[frontier].max()) & (ended_s >= opened_s[frontier].min())
+            frontier = np.flatnonzero(is_simultaneous & ~is_visited)
         is_visited[frontier] = True
         pairs = KDTree(points_m[frontier]).sparse_distance_matrix(tree, radius_m, output_type="ndarray")
         links = np.stack([frontier[pairs["i"]], pairs["j"]])

@@ -1,6 +1,7 @@
 """Narrows a snapshot to the sensors that some alarms' groups can include, without reading the others."""
 
 from functools import lru_cache
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,8 @@ MAX_PAIR_COUNT = (
     2**22
 )  # A step of the search with more candidates selects every sensor that has had an alarm.
 ROUNDING_MARGIN_M = 0.001
+# The costs of a step, and of each of its alarms, in units of one alarm that is selected without a search
+STEP_COST, ALARM_COST, MIN_SEARCH_BUDGET = 512, 8, 2**14
 
 Indexes = NDArray[np.intp]
 
@@ -60,8 +63,11 @@ def select_linked_sensors(snapshot: DispatchSnapshot, keys: Keys, radius_m: floa
         return own
     frontier = _list_alarms(own)
     frontier, reached = frontier.take_alarms(np.isin(frontier.keys, keys)), np.sort(keys)
+    # A long chain ends the search once that has cost as much as selecting every alarm.
+    budget = max(MIN_SEARCH_BUDGET, int(snapshot.field.latest_events["number"].sum()))
     while len(frontier.keys):
-        if (found := _find_neighbors(snapshot, frontier, radius_m)) is None:
+        budget -= STEP_COST + ALARM_COST * len(frontier.keys)
+        if budget < 0 or (found := _find_neighbors(snapshot, frontier, radius_m)) is None:
             sensors = np.flatnonzero(snapshot.field.latest_events["number"])
             return snapshot.select_sensors(np.append(sensors, keys >> SENSOR_SHIFT))
         frontier = found.take_alarms(
@@ -87,11 +93,13 @@ def _find_neighbors(snapshot: DispatchSnapshot, alarms: _Alarms, radius_m: float
     """Return the alarms that overlap one of `alarms` at a nearby sensor, or None above MAX_PAIR_COUNT."""
     points_m, sites = compute_points_m(snapshot, alarms.keys, alarms.stops_s), build_site_tree(snapshot.sites)
     is_located, radius_m = ~np.isnan(points_m[:, 0]), radius_m + ROUNDING_MARGIN_M
-    alarms, tree = alarms.take_alarms(is_located), KDTree(points_m[is_located])
-    if tree.count_neighbors(sites.tree, radius_m) > MAX_PAIR_COUNT:
+    alarms, points_m = alarms.take_alarms(is_located), points_m[is_located]
+    # A traversal of two trees takes 20 times as long for a few scattered points.
+    counts = sites.tree.query_ball_point(points_m, radius_m, return_length=True)
+    if counts.sum() > MAX_PAIR_COUNT:
         return None
-    pairs = tree.sparse_distance_matrix(sites.tree, radius_m, output_type="ndarray")
-    origins, sensors = pairs["i"], sites.sensors[pairs["j"]]
+    neighbors = np.fromiter(chain.from_iterable(sites.tree.query_ball_point(points_m, radius_m)), np.intp)
+    origins, sensors = np.arange(len(points_m)).repeat(counts), sites.sensors[neighbors]
     is_candidate = snapshot.field.get_alarm_ends_s(sensors) >= alarms.opened_s[origins]
     origins, sensors = origins[is_candidate], sensors[is_candidate]
     candidates = _list_alarms(snapshot.select_sensors(sensors))
