@@ -49,3 +49,4 @@ A primary that withholds a release delays it until the next cross-check, 2.9 lon
 | The standby signs its release number and time, and the primary relays that | Calculated: 72 bytes per poll, as much as the standby's own reply |
 | The cloud authenticates the sensor's nonce with the report key | A round trip over the backhaul in every poll. It would also give a sensor without a clock the time |
 | A hash chain, whose end is signed with each release and with version 0 | Not built, and the cheapest: the cloud reveals one link per interval while that release is the latest, and each reply carries the newest, about 10 bytes. A sensor whose link lags its own clock cross-checks at once. It changes the certificates, and the three nodes must share the seeds |
+| The partner's MAC of the sensor's nonce | [Prototyped](sleep-limit.md#confirmations-by-the-other-gateway): 0.92 longest sleeps, for 11 bytes per poll and a further fetch per download |

@@ -47,3 +47,21 @@ This is open, and not impossible. A sensor cannot tell "no release" from a withh
 A version of the second option inside the sensor also exceeded three tested costs: 1,133 bytes on the first idle day against 840, 0.031 s for reports against 0.030, and the attendance at 30% loss.
 It is incomplete too. If the honest gateway defers the download, the sensor takes that slot to the liar, so a reply would have to say that a release is pending. And the checks
 repeat the burst of the first contact at the standby, one longest sleep later. The plan already reserves the airtime of evenly spread checks.
+
+### Confirmations by the other gateway
+
+A hash chain needs a new anchor in every release's certificate, beside the signature that sensors of 0.4.0 verify, and a cloud outage would send the whole fleet to its standbys. So I tried a design without the cloud:
+each poll has a nonce of 4 bytes, and the partner returns a MAC of it under its own pair key if the sensor holds its latest release. Without that MAC, the sensor asks the partner at once.
+`python -m experiments.radio.partner_confirmations`, seed 3031, running and with `--once`. The second liar also answers each poll with a newer version:
+
+| Design | Radio a day, idle | Wake with a release | Worst delay, longest sleeps | With the second liar |
+|---|---|---|---|---|
+| **A cross-check after 2.9 longest sleeps** | 0.289 and 0.584 s | 0.126 and 0.200 s | 3.67 | 3.68 |
+| A confirmation in each reply without a download | 0.310 and 0.603 s | 0.129 and 0.203 s | 1.84 | 3.68 |
+| The same, and a further fetch after each download | 0.310 and 0.603 s | 0.206 and 0.280 s | 0.92 | 0.92 |
+
+I expected the second row to suffice. But a download cannot carry the MAC, since the partner could then not resume it, and every reply that may lack one is a place to hide. The third row keeps the promise for unicast, and is not shipped:
+
+- It adds 0.08 s to each vote and each release, and 72 bytes of the gateway's airtime to each download, which the radio plan lacks.
+- An honest deferral or broadcast also omits the release, so the whole district would go to its standby during a rollout. The partner must instead confirm the release's deadline, and the sensor must store it and keep it across its broadcast windows. That is not built, nor is the C sensor's side.
+- Each poll waits for the partner, and polls double while the partners cannot reach each other.

@@ -15,5 +15,6 @@
 | Discard the records after any wrong checksum | A power cut during a write leaves the same bytes as damage to the last commit, and must lose nothing |
 | Look for programmed bytes beyond the largest commit | It misses the last 512 bytes, and a damaged first commit with few successors |
 | Write a counter to both directories before each transmission, and compare them at the start | Complete for blocks of up to 4 KiB. It needs three more commits per transmission, which multiplies the wear, and a few hundred bytes of code |
+| The same only for the ledger, like the Python sensor's start marker | One more commit per transmission. It would keep the budget, but the other records still go back, and the two hours of silence delay the fetch that corrects them |
 
 **Test.** `test_damaged_metadata_brings_back_no_earlier_content`, an expected failure.

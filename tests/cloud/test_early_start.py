@@ -6,6 +6,7 @@ import re
 import pytest
 
 from maskvote.cloud.state import commands
+from maskvote.gateway.wakes import WakePlanner
 from maskvote.protocol.next_cohort import KEY_LIFETIME_S, MAX_POLL_COUNT
 from maskvote.simulation.deterministic.deployment import get_sensor_name
 from tests.cloud.cluster_harness import Cluster
@@ -133,3 +134,14 @@ def test_a_third_of_the_sensors_suffices_once_all_have_woken():
             divisors.add(divisor := 2 if delay["attempt"] <= early_attempt_count else 3)
             assert int(match[2]) == math.ceil(int(match[1]) / divisor)
     assert divisors == {2, 3}
+
+
+def test_a_deferred_download_does_not_lengthen_a_candidates_sleep(monkeypatch):
+    intake = create_idle_cluster(0).gateways[0].node.intake
+    monkeypatch.setattr(intake.admission, "admit_download", lambda *_: False)
+    monkeypatch.setattr(intake.admission, "queue_download", lambda *_: math.inf)
+    planner, time_s, sleeps_s = WakePlanner(intake), intake.reports.contacts.get_time_s(), []
+    for index, district in intake.districts.sensor_districts.items():
+        if district.is_candidate(district.positions[index], intake.parameters.cohort_seed, time_s):
+            sleeps_s.append(planner.plan_wake(index, False, True).sleep_s)
+    assert sleeps_s and max(sleeps_s) <= district.next_cohort.max_sleep_s

@@ -110,10 +110,10 @@ class WakePlanner:
         duration_s = self._slots.duration_s
         slots_end_s = now_s + duration_s - -self._compute_first_slot_s(remaining_s) % plan.poll_interval_s
         deferred_s = intake.admission.queue_download(sensor_index, now_s, slots_end_s, duration_s)
-        sleep_s = min(
-            sleep_s if intake.certified.version.is_training else plan.max_sleep_s, deferred_s - now_s
-        )
-        return WakePlan(participation, sleep_s, retry_periods, False)
+        if not intake.certified.version.is_training:  # The slot replaces a poll, except a candidate's.
+            poll_s = self._compute_regular_poll_s(district, position, remaining_s)
+            sleep_s = min(plan.max_sleep_s, self._compute_candidate_sleep_s(district, position, poll_s))
+        return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
 
     def _apply_assignment(self, poll_interval_s: float) -> None:
         parameters = self._parameters = self._intake.parameters
@@ -167,8 +167,7 @@ class WakePlanner:
         phase = district.get_wake_phase(position)
         first_slot_s = self._compute_first_slot_s(remaining_s)
         slot_s = first_slot_s + (delay_s := self._slots.get_delay_s(district, position))
-        # Polls fill their interval evenly, so that the downloads of a rollback can use all of it.
-        poll_s = first_slot_s + self._slots.get_phase(district, position) * plan.poll_interval_s
+        poll_s = self._compute_regular_poll_s(district, position, remaining_s)
         min_sleep_s = plan.max_sleep_s - plan.poll_interval_s
         if version.is_training or schedule.is_release_pending:  # The slot itself must not be skipped.
             waited_s = max(0.0, (schedule.attempt + 1) * period_s - remaining_s)
@@ -183,6 +182,11 @@ class WakePlanner:
             periods, offset = divmod((sleep_s - remaining_s) / period_s, 1)
             return remaining_s + period_s * (periods + POLL_WINDOW_START + POLL_WINDOW_LENGTH * offset)
         return min(sleep_s, self._compute_candidate_sleep_s(district, position, poll_s))
+
+    def _compute_regular_poll_s(self, district: ServedDistrict, position: int, remaining_s: float) -> float:
+        """Polls fill their interval evenly, so that the downloads of a rollback can use all of it."""
+        delay_s = self._slots.get_phase(district, position) * district.invitations.cohort.plan.poll_interval_s
+        return self._compute_first_slot_s(remaining_s) + delay_s
 
     def _compute_candidate_sleep_s(self, district: ServedDistrict, position: int, poll_s: float) -> float:
         """Return the time until a candidate's extra poll, or infinity. `poll_s` is that to any regular one.
