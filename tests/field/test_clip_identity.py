@@ -5,13 +5,14 @@ import os
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from maskvote.cloud.field.queries import evaluate_release
 from maskvote.cloud.state import commands
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import BatchSource
-from maskvote.sensor import clip_history, rescoring
+from maskvote.sensor import clip_history, local_clips, rescoring
 from maskvote.sensor.clip_import import import_clips
 from tests.field.file_operations import FILE_OPERATIONS, apply_file_operation
 from tests.field.recording_sensor import RecordingSensor, convert_hour
@@ -33,6 +34,30 @@ def deploy_release(sensor, hour):
     sensor.run_wake(hour + 1)
     assert sensor.process._agent.release.number > previous_number
     return sensor.process._agent.release.number
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_clips_count_once_after_their_features_are_rounded_differently(tmp_path, monkeypatch, is_moved):
+    """A change of permissions decodes a file again, here as another processor would."""
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_nights(["QLL"], wake_hour=9)
+    analyze_file = local_clips.analyze_file
+
+    def analyze_with_other_rounding(*arguments):
+        analysis = analyze_file(*arguments)
+        analysis.features[...] = np.nextafter(analysis.features, np.float32(np.inf))
+        return analysis
+
+    monkeypatch.setattr(local_clips, "analyze_file", analyze_with_other_rounding)
+    paths = list(sensor.directory.iterdir())
+    (sensor.directory / "moved").mkdir()
+    for path in paths:
+        path.chmod(0o600)
+        if is_moved:
+            path.rename(sensor.directory / "moved" / path.name)
+    for hour in (10, 20, 34):
+        sensor.run_wake(hour)
+    assert count_recorded_clips(sensor) == len(sensor.process._history.clips.names) == 3
 
 
 @pytest.mark.parametrize("operation", FILE_OPERATIONS)

@@ -7,7 +7,6 @@ also when a later release scores them again. A clip counts once, however many co
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Sequence
 from pathlib import Path
-from zlib import crc32
 
 import msgspec
 import numpy as np
@@ -33,7 +32,9 @@ from maskvote.sensor.batching import Arrival
 from maskvote.sensor.clip_records import (
     MAX_WRITE_PAUSE_S,
     ClipRecord,
+    HeldFeatures,
     RecordingId,
+    compute_record_key,
     is_same_recording,
     is_stamp_stale,
     list_lookup_keys,
@@ -83,9 +84,11 @@ class ClipHistory:
         """Record the result of a scan. It yields only before its first change."""
         if listing is self._listing:
             return
-        listed, new_stamps = {}, {}
+        listed, new_stamps, held_features = {}, {}, None
         for file, value in listing:
-            key = compute_row_key(f"{file.name}/{file.time_s}/{file.stamp}/{crc32(file.clip.features)}")
+            if (key := compute_record_key(file)) not in self._records:
+                held_features = held_features or HeldFeatures(self._records.values())
+                key = compute_record_key(file := held_features.replace_features(file))
             listed[key] = file, value
             if key not in self._records or self._records[key].file != file:
                 new_stamps[key] = read_stamp(self._directory / file.name)

@@ -1,16 +1,21 @@
 """A sensor's stored record of one clip file, and when two files hold the same recording."""
 
-from collections.abc import Hashable
+from collections import defaultdict
+from collections.abc import Hashable, Iterable
+from zlib import crc32
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 
 from maskvote.sensor.batching import Arrival
-from maskvote.sensor.local_clips import ClipFile
+from maskvote.sensor.local_clips import ClipFile, compute_row_key
 from maskvote.sensor.stamp_files import is_capture_stamp
 
 MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the same recording.
 MAX_RECORDING_DURATION_S = 12 * 3600  # So is one that has only been appended to within this time.
 MAX_COPY_DURATION_S, MIN_COPIED_SPAN_S = 3 * 3600, 12 * 3600  # of the file times of a directory's copy
+MAX_FEATURE_ROUNDING_ERROR = 1e-4  # 50 times the largest difference that was measured between two machines
 
 
 class RecordingId(msgspec.Struct, frozen=True, gc=False):
@@ -47,6 +52,40 @@ class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return RecordingId(
             self.journal_id, self.batch_number, self.arrival, self.stamp, self.file.clip.features
         )
+
+
+class HeldFeatures:
+    """Another processor or NumPy release rounds differently, and even `chmod` decodes a file again.
+
+    Invariant: a recording keeps its first features, so that every comparison of them can be exact.
+    """
+
+    def __init__(self, records: Iterable[ClipRecord]) -> None:
+        self._features = defaultdict[Hashable, list[bytes]](list)
+        for record in records:
+            for key in self._list_keys(record.file):
+                self._features[key].append(record.file.clip.features)
+
+    def replace_features(self, file: ClipFile) -> ClipFile:
+        """Return `file` with the features of a record that differ from its own only by rounding."""
+        features = np.frombuffer(file.clip.features, "<f4")
+        for key in self._list_keys(file):
+            if file.clip.features in (candidates := self._features.get(key, ())):
+                break
+            for held in candidates:
+                if np.abs(np.frombuffer(held, "<f4") - features).max() <= MAX_FEATURE_ROUNDING_ERROR:
+                    return replace(file, clip=replace(file.clip, features=held))
+        return file
+
+    @staticmethod
+    def _list_keys(file: ClipFile) -> list[Hashable]:
+        """The second key finds a file whose directory has moved."""
+        sizes = file.clip.size_bytes, len(file.clip.features)
+        return [(file.encoded_name, sizes), (file.encoded_name.rpartition(b"/")[2], file.time_s, sizes)]
+
+
+def compute_record_key(file: ClipFile) -> int:
+    return compute_row_key(f"{file.name}/{file.time_s}/{file.stamp}/{crc32(file.clip.features)}")
 
 
 def list_lookup_keys(file: ClipFile, stamp: bytes) -> list[Hashable]:
