@@ -12,9 +12,11 @@ from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands.apply import build_command_record
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
+from maskvote.errors import StorageError
 from maskvote.gateway import node as gateway_node
 from maskvote.protocol.entries import CommandRecord
 from maskvote.provisioning.cluster import FIRST_OPERATOR
+from maskvote.runtime.migrations import migrate_table
 from maskvote.training.plan_radio import RadioSettings
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_report_pass import CONFIG, Ring
@@ -80,6 +82,14 @@ def test_configure_accepts_more_rounds_with_a_fitted_cohort_size(has_revocation)
         cluster.run_command(commands.RevokeSensors(names[::12]), is_immediate=True)
     cluster.run_command(commands.Configure(rounds=90))
     assert cluster.state.next_parameters.settings.round_count == 90
+
+
+def test_an_upgraded_store_has_a_format_that_0_4_0_refuses():
+    """That release opens both tables without a migration."""
+    cluster = Cluster()
+    for machine, table in ((cluster.clouds[0], "stall_report"), (cluster.gateways[0], "broadcast_windows")):
+        with pytest.raises(StorageError, match="a later release wrote"):
+            migrate_table(machine.host.store, table)
 
 
 def test_a_replaced_rollback_keeps_its_accuracy():
