@@ -4,14 +4,17 @@ import lzma
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from tests.firmware.board import Status
 from tests.firmware.test_request_limits import collect_batch_numbers
 from tests.upgrade.create_flash import NIGHT_COUNT, describe_state, record_night, start_sensor
 
+FLASH_PATH = Path(__file__).with_name("flash-0.4.0.xz")
+
 
 def test_the_flash_of_0_4_0_keeps_its_models_clips_vote_and_batches():
-    data = lzma.decompress(Path(__file__).with_name("flash-0.4.0.xz").read_bytes())
+    data = lzma.decompress(FLASH_PATH.read_bytes())
     flash_data, expected = msgspec.msgpack.decode(data)
     sensor = start_sensor(flash_data)
     assert describe_state(sensor) == expected and all(expected[1:]) and all(expected[-1])
@@ -27,3 +30,11 @@ def test_the_flash_of_0_4_0_keeps_its_models_clips_vote_and_batches():
     assert len(batch_numbers) > NIGHT_COUNT and "journal_replaced" not in [
         event[0] for event in sensor.events
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_the_flash_of_0_4_0_spares_its_first_blocks():
+    flash_data, _ = msgspec.msgpack.decode(lzma.decompress(FLASH_PATH.read_bytes()))
+    sensor = start_sensor(flash_data)
+    sensor.flash.worn_blocks = {0: "erase", 1: "erase"}
+    assert all(sensor.save_record("a_record", bytes([index]) * 200) for index in range(60))
