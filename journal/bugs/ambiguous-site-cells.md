@@ -8,4 +8,6 @@
 
 **Fix.** A latitude whose seconds end in a lowercase `s`, without another mark, is refused as ambiguous. The pattern covers those errors.
 
+A later test found two more: the longitudes `0042.5E`, which is NMEA for 0° 42.5', and `10E01` were read as 42.5 and 100. Both forms are refused.
+
 **Test.** `tests/dispatch/test_ambiguous_site_cells.py`.

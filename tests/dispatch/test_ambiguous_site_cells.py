@@ -17,6 +17,17 @@ def test_a_lowercase_s_for_seconds_is_not_read_as_south(tmp_path, cell):
         read_sites(tmp_path, f"{cell};10.5;Storgata 1")
 
 
+@pytest.mark.parametrize("cell", ["0042.5E", "00042.5", "00130.25 W", "10E01", "1e1"])
+def test_joined_degrees_and_minutes_are_not_read_as_one_number(tmp_path, cell):
+    with pytest.raises(InputError, match="join degrees and minutes"):
+        read_sites(tmp_path, f"60.5;{cell};Storgata 1")
+
+
+@pytest.mark.parametrize(("cell", "expected"), [("010.5E", 10.5), ("1.05E+01", 10.5), ("5E-04", 0.0005)])
+def test_padded_and_scientific_longitudes_are_read(tmp_path, cell, expected):
+    assert read_sites(tmp_path, f"60.5;{cell};Storgata 1").longitudes[0] == pytest.approx(expected)
+
+
 @pytest.mark.parametrize("cell", ["60d30'00S", "60°30'00''s", "60.5s", "60°30's", "s 60 30 00"])
 def test_an_unambiguous_s_is_south(tmp_path, cell):
     assert read_sites(tmp_path, f"{cell};10.5;Storgata 1").latitudes[0] < 0

@@ -21,6 +21,8 @@ _UNSIGNED_ANGLE = re.compile(
     r"(?:(?:(?<=')|[-: ]) ?(?P<seconds>[0-9]{1,2}(?:\.[0-9]+)?) ?(?:\"|'')?)? ?(?P<suffix>[NSEW]?)"
 )
 _UNMARKED_SECONDS = re.compile(r"[0-9]\s*s\s*$")
+# Degrees and minutes in one number, as in NMEA's 0042.5, or joined by the hemisphere, as in 10E01.
+_JOINED_MINUTES = re.compile(r"00?[0-9]{3}|[0-9]+E[0-9]")
 _SPELLINGS = str.maketrans(",\u2212\u2013\u00ba\u2032\u2019\u2033\u201d", ".--°''\"\"")
 _MAX_CELL_LENGTH = 64
 
@@ -65,6 +67,9 @@ def _parse_angle(table: Table, row_index: int, column: str) -> float | None:
         sign = match["prefix"] + match["suffix"]
         if match["seconds"] and sign == hemispheres[1] and _UNMARKED_SECONDS.search(cell):
             problem = 'ends in "s", which can mean seconds or south; end it with N or S'
+            raise table.create_error(row_index, column, problem)
+        if _JOINED_MINUTES.match(match.groupdict().get("decimal") or ""):
+            problem = "seems to join degrees and minutes; separate them, or use decimal degrees"
             raise table.create_error(row_index, column, problem)
         minutes, seconds = (float(match[name] or 0) for name in ("minutes", "seconds"))
         if sign in ("", "+", "-", *hemispheres) and max(minutes, seconds) < 60:
