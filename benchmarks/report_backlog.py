@@ -50,7 +50,9 @@ def store_large_records(state_directory, sensor_count):
         for sensor in range(sensor_count):
             forwarded = ForwardedReport(sensor, 0, 0, data, received_s=time_s)
             reports = msgspec.msgpack.encode([AdmittedReport(forwarded, time_s, None, True, True, False)])
-            row = _DeferredRow(len(loud_batches), {0}, msgspec.Raw(reports), is_suspect=True)
+            row = _DeferredRow(
+                len(loud_batches), {0: 0}, msgspec.Raw(reports), is_suspect=True, is_large=True
+            )
             store.put(RECORD_TABLE, sensor, encoded_record)
             store.put(DEFERRED_TABLE, sensor, msgspec.msgpack.encode(row))
         store.sync()

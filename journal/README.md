@@ -78,6 +78,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [A sensor's share of a node's time](report-shares.md)
 - [Draining a backlog of reports](report-backlog.md)
 - [The throughput of reports and labels](report-throughput.md)
+- [The report path with a million sensors](report-storm.md)
 - [When a cloud node has caught up](catching-up.md)
 - [Labels for single clips, and the sensor's wall clock](labels-by-position.md)
 - [Labels that a gateway forges](forged-labels.md)

@@ -11,6 +11,6 @@ so tampered sensors can delay a backup but not prevent it. The peer reports its 
 
 Sending the deferred rows was rejected: they can have 8,192 batches per sensor, and the receiver would have to recognize those that it has.
 
-**Still open.** A peer whose merge of a deferred report raises an exception answers without that report. Its `status` names the sensor.
+A report whose merge raises needed [another fix](backup-omits-unmergeable-report.md).
 
 **Tests.** `test_a_backup_has_reports_that_only_peers_have_deferred`, `test_a_backup_sees_its_peers_progress_and_awaits_no_later_deferred_report` and `test_a_backup_fails_if_it_meets_a_damaged_deferred_row`.

@@ -135,3 +135,16 @@ def open_connection(bundle, address):
     connection.connect()
     connection.sock = context.wrap_socket(connection.sock, server_hostname=CLOUD_SERVER_NAME)
     return connection
+
+
+def test_backup_names_a_gateway_that_has_not_replayed(cluster, tmp_path, capsys):
+    assert "Warning" not in capsys.readouterr().err
+    cluster.kill_nodes("gateway-2")
+    lose_cloud_disks(cluster)
+    cluster.run(*RESTORE, tmp_path / "original")
+    cluster.run("backup", tmp_path / "early")
+    assert "have not finished sending: gateway-2." in capsys.readouterr().err
+    cluster.start_node("gateway-2")
+    cluster.wait_for_nodes()
+    cluster.run("backup", tmp_path / "complete")
+    assert "Warning" not in capsys.readouterr().err

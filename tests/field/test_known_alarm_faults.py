@@ -2,45 +2,15 @@
 
 import pytest
 
-from maskvote.cloud.api.field_reads import FieldReader
-from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
-from maskvote.gateway import report_queue
 from tests.dispatch.dispatch_harness import DispatchCluster
 from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.field.random_histories import check_history
 from tests.field.recording_sensor import RecordingSensor
-from tests.reports import test_catch_up as catch_up
 
 REASON = "README.md#known-issues"
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
-
-
-@known_issue
-def test_a_lone_cloud_node_lists_a_leak_after_a_full_report_queue(monkeypatch):
-    monkeypatch.setattr(report_queue, "MAX_SENSOR_REPORT_COUNT", 4)  # in place of 512
-    cluster = AlarmCluster()
-    for cloud in cluster.clouds[1:]:
-        cloud.kill()
-    for day in range(-6, -2):
-        cluster.report_nights(0, "Q", day)
-    cluster.report_nights(0, "LLL")
-    cluster.scheduler.run_for(10)
-    assert cluster.list_history(cloud=0) == ["1 leak"]
-
-
-@pytest.mark.xfail(strict=True, raises=NotLeaderError, reason=REASON)
-def test_a_restarted_node_answers_alarm_reads_during_a_long_copy(monkeypatch):
-    """The node has a complete earlier copy, so it could answer with `is_current` false."""
-    cluster = catch_up.create_cluster()
-    cloud = cluster.clouds[2]
-    cloud.kill()
-    catch_up.add_cloud_report(cluster, 0, 1)
-    cluster.wait_for_numbers([0, 1])
-    catch_up.start_endless_copy(cluster, monkeypatch, cloud, cloud.disk.take_snapshot())
-    cluster.scheduler.run_for(12)
-    FieldReader(cloud.node).require_synchronization()
 
 
 @known_issue

@@ -38,7 +38,12 @@ class FloodedScheduler:
             is_synchronized=True,
             has_queued_uploads=has_queued_uploads,
             clock=host.clock,
-            records=SimpleNamespace(large_sensors=large_sensors, merge_due_backlog=lambda _: None),
+            records=SimpleNamespace(
+                large_sensors=large_sensors,
+                merge_due_backlog=lambda _: None,
+                has_due_backlog=lambda _: False,
+                read_due_reports=lambda _: [],
+            ),
         )
         deriver = SimpleNamespace(
             create_task=lambda sensor, kind, time_s: AnalysisTask(

@@ -28,12 +28,12 @@ def create_cluster():
     return cluster
 
 
-def block_rows(monkeypatch, cloud):
-    """The running process loses every pulled row, as if its copy took very long."""
+def block_rows(monkeypatch, cloud, passed_tables=()):
+    """The running process loses every pulled row of the other tables, as if its copy took very long."""
     reports, handle_message = cloud.node.reports, cloud.node.reports.handle_message
 
     def filter_message(peer, message):
-        if not isinstance(message, BucketRows):
+        if not isinstance(message, BucketRows) or message.table in passed_tables:
             handle_message(peer, message)
 
     monkeypatch.setattr(reports, "handle_message", filter_message)

@@ -11,7 +11,9 @@ from maskvote.cloud.reports.record_store import DEFERRED_TABLE
 from maskvote.cloud.reports.records import Record
 from maskvote.errors import StalledError
 from tests.reports import test_shares
-from tests.reports.report_harness import create_report
+from tests.reports.report_harness import create_report, restart_machines
+from tests.reports.test_replays import wait_for_barrier
+from tests.reports.test_restored_reports import RestoredCluster, validate_page
 
 cluster = test_shares.cluster
 
@@ -67,3 +69,42 @@ def test_a_backup_has_reports_that_only_peers_have_deferred(cluster):
         gateway.kill()
     cluster.clouds[0].node.reports.records._delete_deferred_reports(0)  # as if this node had been down
     assert count_exported_batches(cluster) == test_shares.LARGE_BATCH_COUNT + 1
+
+
+@pytest.fixture
+def failing_merge(monkeypatch):
+    """Merging batch 7 raises until `undo` of the result."""
+    add_report = Record.add_report
+
+    def add_failing_report(self, report, *rest):
+        if report.first_number == 7:
+            raise ValueError("injected")
+        add_report(self, report, *rest)
+
+    monkeypatch.setattr(Record, "add_report", add_failing_report)
+    monkeypatch.setattr(record_store, "RETRY_DELAY_S", 15)
+    return monkeypatch
+
+
+@pytest.mark.parametrize("sensor", [0, 2], ids=["with a record", "first report"])
+def test_a_report_that_only_a_peer_has_and_cannot_merge_is_backed_up_and_restored(failing_merge, sensor):
+    cluster = RestoredCluster()
+    cluster.clouds[0].kill()
+    cluster.submit_report(create_report(7), sensor)
+    cluster.scheduler.run_for(2)
+    cluster.gateways[0].restore_disk({})
+    restart_machines(cluster.gateways[0], cluster.clouds[0])
+    reports = cluster.clouds[0].node.reports
+    for _ in range(2):
+        number = reports.catch_up.start_barrier()
+        wait_for_barrier(cluster, reports, number)
+    assert len(reports.records._read_deferred_reports(sensor)) <= 2  # one for each peer's arrival
+    cluster.backup, cluster.pages = cluster.take_backup(), list(export_pages(reports)[1])
+    for page in map(decode_page, cluster.pages):
+        validate_page(reports, page)
+    cluster.lose_cloud_disks()
+    cluster.stage_pages()
+    cluster.commit_restore()
+    cluster.wait_for_restore()
+    failing_merge.undo()
+    cluster.wait_for_numbers([0, 7] if sensor == 0 else [7], sensor, timeout_s=30)

@@ -78,3 +78,17 @@ def test_a_changed_batch_conflicts_with_any_queued_one_also_in_a_row_without_che
         report = create_report(number)
         changed = replace(report, batches=(replace(report.batches[0], clip_count=9),))
         assert cluster.submit_report(changed).is_conflict == (number in numbers)
+
+
+def test_a_lone_cloud_node_gets_the_reports_beyond_the_quota_of_a_sensor_within_its_share(monkeypatch):
+    monkeypatch.setattr(report_queue, "MAX_SENSOR_REPORT_COUNT", 4)
+    cluster, number = ReportCluster(), 0
+    for cloud in cluster.clouds[1:]:
+        cloud.kill()
+    while cluster.submit_report(create_report(number)) is not None:
+        number += 1
+        assert number < 100
+        cluster.scheduler.run_for(1)
+    assert cluster.get_relay(0).queue.shares.is_exceeded(0)
+    cluster.wait_for_numbers(range(number), timeout_s=30)
+    assert len(cluster.gateways[0].disk.scan(REPORT_TABLE)) == number  # No second cloud node has them.

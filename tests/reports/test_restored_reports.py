@@ -25,6 +25,7 @@ from maskvote.protocol.report_backhaul import MigratedState
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource, Report, Stamp
 from maskvote.runtime.store import find_damaged_rows
 from tests.reports.report_harness import JOURNAL_ID, ReportCluster, create_report, restart_machines
+from tests.reports.test_catch_up import block_rows
 from tests.reports.test_replication import save_report
 
 
@@ -102,6 +103,20 @@ def test_the_reports_survive_the_loss_of_any_node_once_the_restore_has_finished(
     cluster.clouds[0].restore_disk({})
     cluster.clouds[0].boot()
     cluster.wait_for_numbers([0])
+
+
+def test_the_third_node_is_not_current_when_the_other_two_finish_a_restore(monkeypatch):
+    """Its first passes end before any node has the backup's rows."""
+    cluster = RestoredCluster()
+    cluster.lose_cloud_disks()
+    cluster.commit_restore()
+    cluster.scheduler.run_for(5)
+    block_rows(monkeypatch, cluster.clouds[2])
+    cluster.stage_pages()
+    cluster.wait_for_restore()
+    cluster.scheduler.run_for(5)
+    reports = cluster.clouds[2].node.reports
+    assert not cluster.list_numbers(2) and not reports.is_current and not reports.catch_up.is_complete
 
 
 def test_a_refused_restore_merges_no_row_and_announces_nothing():

@@ -57,7 +57,7 @@ def test_a_backup_has_a_deferred_report_and_no_cursor_beyond_it(cluster):
     reports = cluster.clouds[0].node.reports
     (journal,) = Record(reports.records.export_row(0)).list_journals()
     assert len(journal.batches) == LARGE_BATCH_COUNT + 1
-    assert 0 not in reports._uploads.export_cursors()
+    assert reports.export_cursors()[0].sequence == cluster.get_relay(0).queue.end_sequence - 1
 
 
 def test_a_damaged_deferred_report_is_read_again_from_its_gateway(cluster):

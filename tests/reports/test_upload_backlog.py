@@ -86,6 +86,20 @@ def test_a_busy_cloud_node_does_not_make_its_line_seem_slow():
     cluster.wait_for_numbers(range(BACKLOG_COUNT), sensor=2, timeout_s=10)
 
 
+def test_one_stall_of_a_cloud_node_does_not_make_its_line_seem_slow():
+    cluster = ReportCluster()
+    for number in range(BACKLOG_COUNT):
+        cluster.submit_report(create_report(number), sensor=2)
+    cluster.wait_until(
+        lambda: None if len(cluster.list_numbers(0, sensor=2)) > 64 else "it uploads", 5, 0.0001
+    )
+    cluster.clouds[0].pause()
+    cluster.scheduler.run_for(0.5)
+    cluster.clouds[0].resume()
+    cluster.scheduler.run_for(1)
+    assert cluster.get_relay(0).queue.get_confirmed_sequence(cluster.clouds[0].name) == BACKLOG_COUNT
+
+
 def test_a_new_leak_waits_for_no_regular_upload():
     cluster = ReportCluster()
     delay_upload_steps(cluster, 30)

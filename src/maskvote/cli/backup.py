@@ -28,6 +28,12 @@ def run_backup_command(
             "every reachable cloud node.",
             file=sys.stderr,
         )
+    if download.unread_gateways:
+        print(
+            "Warning: the backup may lack reports that these gateways hold and have not finished sending: "
+            f"{', '.join(download.unread_gateways)}. Take another once they are up.",
+            file=sys.stderr,
+        )
     version, size_bytes = download.version, download.size_bytes
     with redirect_messages(output):
         if session.is_json:

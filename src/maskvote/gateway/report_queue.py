@@ -168,6 +168,10 @@ class ReportQueue:
         self._boots = [*header.boots, QueueCursor(self.boot_id, self.end_sequence)][-MAX_BOOT_COUNT:]
         self.write_header()
 
+    def get_confirmed_sequence(self, cloud: str) -> int:
+        """Return the sequence number before which that cloud node has last claimed to have every report."""
+        return self._stored_sequences.get(cloud, 0)
+
     def set_stored_sequence(self, cloud: str, sequence: int) -> None:
         """An increase is written with a delay, since a lower value only keeps reports for longer."""
         previous, self._stored_sequences[cloud] = self._stored_sequences.get(cloud, 0), sequence
@@ -197,6 +201,9 @@ class ReportQueue:
     def add_report(self, forwarded: ForwardedReport, report: Report, now_s: int) -> Receipt | None:
         """Return None if the sensor has filled its quota with reports that the cloud lacks, or its share.
 
+        A report that only one cloud node has must stay. It counts only for a sensor beyond its share, so
+        that a lone cloud node gets every leak, and the queue grows by at most the sensors' shares.
+
         Raises ValueError, and changes nothing, if the report exceeds a limit of ForwardedReport.
         """
         state = self._sensors.setdefault(forwarded.sensor, _SensorState())
@@ -219,9 +226,11 @@ class ReportQueue:
             if self.shares.is_refused(forwarded.sensor):
                 return None
             if len(state.sequences) >= MAX_SENSOR_REPORT_COUNT:
-                if state.sequences[0] >= self._get_stored_sequence(2):
+                is_unread = state.sequences[-MAX_SENSOR_REPORT_COUNT] >= self._get_stored_sequence(1)
+                if state.sequences[0] < self._get_stored_sequence(2):
+                    self._delete_row(state.sequences[0], forwarded.sensor)
+                elif is_unread or self.shares.is_exceeded(forwarded.sensor):
                     return None
-                self._delete_row(state.sequences[0], forwarded.sensor)
             self._append_row(row, value)
             self.shares.charge_report(forwarded.sensor, len(report.batches))
         is_forwarded = len(state.sequences) == 1 or state.sequences[-2] < self._get_stored_sequence(1)

@@ -33,6 +33,7 @@ UPLOAD_DELAY_S = 0.5  # in which further reports join the upload
 URGENT_DELAY_S = 1.0  # in which a regular upload delivers the report, unless there is a backlog
 # On a slow backhaul uploads are small and pause for several round trips, so that rounds keep most of it.
 SLOW_ROUND_TRIP_S, PAUSE_ROUND_TRIP_COUNT, MAX_PAUSE_S = 0.25, 10, 5.0
+SLOW_SAMPLE_COUNT = 3  # consecutive ones, since a stall of the cloud node also delays an upload in each lane
 SLOW_UPLOAD_SIZE_BYTES, FAST_UPLOAD_SIZE_BYTES = 640, MAX_UPLOAD_CONTACT_COUNT * CONTACT_ROW.itemsize
 TURN_REPORT_COUNT = 16  # The cloud merges one sensor's reports in an upload at the cost of one.
 
@@ -68,11 +69,18 @@ class _SensorTurns:
 
 @dataclass
 class _Lane:
-    """One kind of upload. `sent_s` is None unless an upload awaits its receipt."""
+    """One kind of upload. `sent_s` is None unless an upload awaits its receipt.
+
+    With `is_sample`, that upload is large enough to show whether the line is slow.
+    """
 
     timer: Timer | None = None
     sent_s: float | None = None
-    sent_bytes: int = 0
+    is_sample: bool = False
+
+    def record_upload(self, sent_s: float, report_count: int, size_bytes: int) -> None:
+        self.sent_s = sent_s
+        self.is_sample = size_bytes >= SLOW_UPLOAD_SIZE_BYTES or report_count == MAX_UPLOAD_REPORT_COUNT
 
 
 class ReportUploader:
@@ -81,6 +89,7 @@ class ReportUploader:
         self._attempt: int | None = None  # None without a request
         self._sequence = 0  # of the next report to send
         self._received_sequence = 0  # The cloud node has answered the regular uploads of all earlier ones.
+        self._replay_end = 0  # of QueueCursor
         self._regular, self._urgent = _Lane(), _Lane()
         self._new_alarms = _SensorTurns(queue)  # for urgent uploads
         self._alarms, self._labels = _SensorTurns(queue), _SensorTurns(queue)  # for regular ones
@@ -88,7 +97,11 @@ class ReportUploader:
         self._unsent_contacts = dict.fromkeys(contacts.rows, True)  # by sensor: whether its device row is too
         self._sent_contacts: dict[int, bool] = {}  # of the upload in flight
         self._unsynced_contacts: dict[int, dict[int, bool]] = {}  # by UploadReceipt.contact_batch
-        self._is_slow, self._is_turn_of_labels = True, False
+        self._slow_sample_count, self._is_turn_of_labels = SLOW_SAMPLE_COUNT, False
+
+    @property
+    def _is_slow(self) -> bool:
+        return self._slow_sample_count >= SLOW_SAMPLE_COUNT
 
     def add_report(self, sensor: int) -> None:
         if self._attempt is None:
@@ -145,6 +158,13 @@ class ReportUploader:
         self._new_alarms, self._labels = _SensorTurns(queue), _SensorTurns(queue)
         self._alarms = _SensorTurns(queue, queue.list_urgent_sensors())
         self._sequence = self._received_sequence = sequence or 0
+        self._replay_end = min(request.cursor.replay_end, queue.end_sequence)
+        if (
+            sequence is None
+            or request.cursor.is_adopted
+            or sequence < queue.get_confirmed_sequence(self._cloud)
+        ):
+            self._replay_end = queue.end_sequence
         queue.set_stored_sequence(self._cloud, self._sequence)
         queue.shares.backlog_starts_s[self._cloud] = None
         self._schedule_upload(self._regular, UPLOAD_DELAY_S)
@@ -157,8 +177,8 @@ class ReportUploader:
         round_trip_s = max(0.0, self._host.clock.get_time_s() - lane.sent_s - receipt.queued_s)
         lane.sent_s = None
         self._queue.add_arrival_proofs(receipt.arrival_s, receipt.arrival_proofs)
-        if lane.sent_bytes >= SLOW_UPLOAD_SIZE_BYTES:
-            self._is_slow = round_trip_s >= SLOW_ROUND_TRIP_S
+        if lane.is_sample:
+            self._slow_sample_count = self._slow_sample_count + 1 if round_trip_s >= SLOW_ROUND_TRIP_S else 0
         if not receipt.is_urgent:
             self._retain_unsynced_contacts(receipt.contact_batch)
             self._sent_contacts, self._received_sequence = {}, self._sequence
@@ -192,10 +212,7 @@ class ReportUploader:
             return
         limits = self._get_upload_size_bytes(), MAX_UPLOAD_REPORT_COUNT
         if reports := self._new_alarms.take_reports(self._received_sequence, *limits):
-            self._urgent.sent_s, self._urgent.sent_bytes = (
-                self._host.clock.get_time_s(),
-                _get_size_bytes(reports),
-            )
+            self._urgent.record_upload(self._host.clock.get_time_s(), len(reports), _get_size_bytes(reports))
             time_s = limit_time_s(self._host.schedule_clock.get_time_s())
             upload = ReportUpload(
                 self._attempt, QueueCursor(), reports, b"", False, b"", time_s, is_urgent=True
@@ -222,10 +239,10 @@ class ReportUploader:
             sent_bytes += CONTACT_ROW.itemsize + len(devices[-1])
         for sensor in self._sent_contacts:
             del self._unsent_contacts[sensor]
-        self._regular.sent_s, self._regular.sent_bytes = now_s, sent_bytes
+        self._regular.record_upload(now_s, len(reports), sent_bytes)
         upload = ReportUpload(
             self._attempt,
-            QueueCursor(self._queue.boot_id, self._sequence),
+            QueueCursor(self._queue.boot_id, self._sequence, replay_end=self._replay_end),
             reports,
             b"".join(contacts),
             not self._has_backlog(),

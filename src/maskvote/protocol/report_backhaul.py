@@ -69,11 +69,17 @@ class QueueCursor(_Message, frozen=True):
     """Names the reports before `sequence`, as one boot of a gateway has numbered them.
 
     With `is_adopted`, it is from a backup or a peer, so the gateway cannot know which contacts its node has.
+    The gateway held the reports before `replay_end` when that node last asked for some that it had lost.
     """
 
     boot_id: _Identifier = b""
     sequence: _Sequence = 0
     is_adopted: bool = False
+    replay_end: _Sequence = 0
+
+    @property
+    def is_replaying(self) -> bool:
+        return self.sequence < self.replay_end
 
 
 class ForwardedReport(_Message, frozen=True):
@@ -222,10 +228,13 @@ class BucketRequest(_Message, frozen=True, tag=110):
 
 
 class BucketRows(_Message, frozen=True, tag=111):
+    """`ancestors` has, by key, the requester's row digest if the sender's row has resulted from that row."""
+
     table: str
     bucket: int
     digest: int
     rows: dict[int, bytes]
+    ancestors: dict[int, int] = {}
 
 
 class CopyState(IntEnum):
@@ -268,6 +277,13 @@ class PassProgress(_Message, frozen=True, tag=144):
     sensor_count: int
 
 
+class UnmergedReports(_Message, frozen=True, tag=145):
+    """The sender has failed to merge this sensor's deferred reports. `row` has them as a backup does."""
+
+    sensor: _Uint32
+    row: bytes
+
+
 class PassMarker(_Message, frozen=True, tag=143):
     """The sender's state at the request. The announced rows have all reports before `cursors`."""
 
@@ -292,7 +308,7 @@ class ClockProof(_Message, frozen=True, tag=113):
 
 
 ReplicationMessage = BucketDigests | DigestReceipt | BucketRequest | BucketRows
-CatchUpMessage = CopyStatus | AbsenceNotice | PassRequest | PassProgress | PassMarker
+CatchUpMessage = CopyStatus | AbsenceNotice | PassRequest | PassProgress | UnmergedReports | PassMarker
 CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage | CatchUpMessage
 UploadMessage = UploadRequest | UploadReceipt | LabelledSensors | PausedSensors | JournalConflict
 GatewayReportRequest = ClockRequest | TimeToken | UploadMessage | LabelPages | ClockProof

@@ -29,7 +29,7 @@ from maskvote.runtime.worker import ProcessWorker
 # A cloud node writes rows of megabytes, and a gateway rows of a few hundred bytes.
 PAGE_SIZES_BYTES = {"cloud": 32768, "gateway": 4096}
 # Four analyze records of 91 nights about as fast as the event loop merges their reports.
-MAX_BACKGROUND_WORKER_COUNT = 4
+MAX_BACKGROUND_WORKER_COUNT = 8
 
 NodeT = TypeVar("NodeT", bound=StateMachine)
 

@@ -63,6 +63,7 @@ _ADVICE_BY_PATTERN = {
     r"lacks the time zone": (
         "Upgrade the Python package tzdata on every cloud node, or run `maskvote configure --time-zone ZONE`."
     ),
+    r"replay their reports": "This ends by itself. Until then `maskvote backup` waits.",
     r"gateways serve version|catching up|elect|recovering|past its deadline": (
         "This normally ends by itself. If it lasts, read the nodes' logs and `maskvote_rejected_total`."
     ),

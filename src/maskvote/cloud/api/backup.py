@@ -10,6 +10,8 @@ from maskvote.errors import InputError
 from maskvote.file_format import FileFormat, Migration
 
 MAX_LOG_SIZE_BYTES = 2 * 2**30
+# Of the API's reply: the names of the first gateways whose replay is unfinished, separated by spaces
+UNREAD_GATEWAYS_HEADER, MAX_UNREAD_GATEWAY_COUNT = "Maskvote-Unread-Gateways", 100
 
 _encode = msgspec.msgpack.encode
 

@@ -3,9 +3,11 @@
 import shutil
 import tempfile
 from collections.abc import Iterator
+from http.client import HTTPMessage
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
+from maskvote.cloud.api.backup import UNREAD_GATEWAYS_HEADER
 from maskvote.cloud.api.backup_reader import BackupReader
 from maskvote.cloud.api.client import ApiClient, Request
 from maskvote.consensus.backup import decode_snapshot
@@ -13,11 +15,15 @@ from maskvote.errors import InputError
 
 
 class Download(NamedTuple):
-    """`lost_indexes` are the log entries that were damaged on every reachable cloud node."""
+    """`lost_indexes` are the log entries that were damaged on every reachable cloud node.
+
+    `unread_gateways` have not finished sending the reports that they hold, and were not awaited any longer.
+    """
 
     version: int
     size_bytes: int
     lost_indexes: list[int]
+    unread_gateways: list[str]
 
 
 def download_backup(client: ApiClient, file: BinaryIO, path: Path) -> Download:
@@ -33,6 +39,10 @@ def download_backup(client: ApiClient, file: BinaryIO, path: Path) -> Download:
 
 def _download_to_file(client: ApiClient, file: BinaryIO, path: Path) -> Download:
     readers: list[BackupReader] = []
+    unread_gateways: list[str] = []
+
+    def read_headers(headers: HTTPMessage) -> None:
+        unread_gateways[:] = headers.get(UNREAD_GATEWAYS_HEADER, "").split()
 
     def write_reply(pieces: Iterator[bytes]) -> None:
         readers[:] = [reader := BackupReader("the cloud node's reply")]
@@ -47,8 +57,8 @@ def _download_to_file(client: ApiClient, file: BinaryIO, path: Path) -> Download
             reader.add_data(piece)
 
     client.select_node()
-    client.send_request(Request("GET", "/v1/backup", read_reply=write_reply))
+    client.send_request(Request("GET", "/v1/backup", read_reply=write_reply, read_headers=read_headers))
     backup = readers[0].finish_backup()
     verified = decode_snapshot(backup.log)
     lost = sorted(verified.snapshot.hashes.keys() - {entry.index for entry in verified.entries})
-    return Download(backup.version, readers[0].size_bytes, lost)
+    return Download(backup.version, readers[0].size_bytes, lost, unread_gateways)

@@ -6,11 +6,12 @@ import math
 import msgspec
 from aiohttp import web
 
-from maskvote.cloud.api.backup import Backup, encode_backup
+from maskvote.cloud.api.backup import MAX_UNREAD_GATEWAY_COUNT, UNREAD_GATEWAYS_HEADER, Backup, encode_backup
 from maskvote.cloud.api.barrier import READ_BARRIER_TIMEOUT_S
 from maskvote.cloud.api.streaming import create_streamed_response, iterate_in_slices
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.reports.backup_pages import export_pages
+from maskvote.protocol.keys import get_gateway_name
 
 POLL_INTERVAL_S = 0.01
 RETRY_INTERVAL_S = 30.0  # within which a client repeats its request, after it has tried the other nodes
@@ -33,9 +34,14 @@ class BackupWriter:
         backup = Backup(node.anchor.cluster_id, time_s, state.version.number, learning, trusted, b"")
         # The cursors must pass no report of a sensor that the log's snapshot lacks, so both are read at once.
         snapshot, (page_count, pages) = node.log.export_snapshot(), export_pages(node.reports)
+        unread = node.reports.replays.select_unfinished_gateways(state.topology.list_enrolled_gateways())
         log_pieces = [piece async for piece in iterate_in_slices(snapshot)]
         pieces = encode_backup(backup, log_pieces, page_count, pages)
-        return create_streamed_response(pieces, None, "application/octet-stream")
+        response = create_streamed_response(pieces, None, "application/octet-stream")
+        if unread:
+            names = map(get_gateway_name, unread[:MAX_UNREAD_GATEWAY_COUNT])
+            response.headers[UNREAD_GATEWAYS_HEADER] = " ".join(names)
+        return response
 
     async def _pull_peer_reports(self) -> None:
         """A report counts as saved on any one cloud node. Under load a pass outlasts a request."""
@@ -48,6 +54,10 @@ class BackupWriter:
             bucket_counts.add(catch_up.count_required_buckets())
             if clock.get_time_s() > deadline_s:
                 self._unfinished_barrier, self._retry_deadline_s = barrier, deadline_s + RETRY_INTERVAL_S
+                if self._node.reports.is_current and self._node.reports.replays.list_awaited_gateways():
+                    raise ReportsPendingError(
+                        "this cloud node is still reading the gateways' earlier reports"
+                    )
                 is_advancing = len(bucket_counts - {0}) > 1
                 error_type = ReportsPendingError if is_advancing else NotLeaderError
                 raise error_type("this cloud node is still copying the sensors' reports from the others")

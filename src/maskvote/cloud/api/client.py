@@ -74,6 +74,7 @@ class Request:
     query: Query | None = None
     body: bytes | None = None
     read_reply: Callable[[Iterator[bytes]], object] | None = None
+    read_headers: Callable[[http.client.HTTPMessage], object] = lambda headers: None  # before `read_reply`
 
 
 class ApiClient:
@@ -249,6 +250,7 @@ class ApiClient:
             connection.request(request.method, f"{request.path}?{query}", request.body, HEADERS)
             response = connection.getresponse()
             if request.read_reply is not None and response.status == http.HTTPStatus.OK:
+                request.read_headers(response.headers)
                 request.read_reply(iter(partial(response.read, REPLY_PIECE_SIZE_BYTES), b""))
             body = response.read()
         except ssl.SSLCertVerificationError as error:

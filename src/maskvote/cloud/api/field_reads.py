@@ -17,12 +17,14 @@ from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.dispatch.alarm_list import AlarmList
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.field import queries, views
+from maskvote.cloud.field.alarm_history import EVENT_TABLE
 from maskvote.cloud.field.snapshot import FieldSnapshot
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.errors import InputError
 
 GAUGE_LIFETIME_S = 10.0
+COPYING_REASON = "this cloud node is still copying the other nodes' reports"
 DERIVATION_TIMEOUT_S, DERIVATION_POLL_INTERVAL_S = 0.25, 0.005
 
 DistrictViewT = TypeVar("DistrictViewT", views.Evaluation, views.LabelProgress)
@@ -36,8 +38,10 @@ class FieldReader:
         self._gauge_expiry_s = -math.inf
 
     async def wait_for_alarms(self, request: web.Request) -> DispatchSnapshot:
-        snapshot = await self._wait_for_snapshot(await self.authorize_alarm_read(request))
-        return self._node.dispatch.take_snapshot(snapshot)
+        is_current = await self.authorize_alarm_read(request)
+        await self._wait_for_derivation()
+        self.require_synchronization()
+        return self._node.dispatch.take_snapshot(self.take_snapshot(is_current))
 
     async def get_evaluation(self, request: web.Request) -> Page[views.Evaluation]:
         view = await asyncio.to_thread(queries.evaluate_release, await self._wait_for_snapshot())
@@ -82,7 +86,13 @@ class FieldReader:
     def take_snapshot(self, is_current: bool = True) -> FieldSnapshot:
         return self._node.field.take_snapshot(is_current and self._node.reports.is_current)
 
-    async def _wait_for_snapshot(self, is_current: bool = True) -> FieldSnapshot:
+    async def _wait_for_snapshot(self) -> FieldSnapshot:
+        await self._wait_for_derivation()
+        if not self._node.reports.is_synchronized:
+            raise NotLeaderError(COPYING_REASON)
+        return self.take_snapshot()
+
+    async def _wait_for_derivation(self) -> None:
         """Let the derivation finish, unless it has a backlog, so that a read shows the preceding command."""
         node, monitor = self._node, self._node.field.monitor
         deadline_s = node.host.clock.get_time_s() + DERIVATION_TIMEOUT_S
@@ -90,12 +100,11 @@ class FieldReader:
             (monitor.is_idle and node.dispatch.verdicts.is_idle) or monitor.has_backlog
         ):
             await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
-        self.require_synchronization()
-        return self.take_snapshot(is_current)
 
     def require_synchronization(self) -> None:
-        if not self._node.reports.is_synchronized:
-            raise NotLeaderError("this cloud node is still copying the other nodes' reports")
+        """For the alarms, a current peer's events suffice. They are copied long before the records."""
+        if not (self._node.reports.is_synchronized or self._node.reports.catch_up.has_peer_rows(EVENT_TABLE)):
+            raise NotLeaderError(COPYING_REASON)
 
     async def _refresh_gauges(self) -> None:
         snapshot = self._node.dispatch.take_snapshot(self.take_snapshot())

@@ -72,7 +72,7 @@ def build_status(node: CloudNode) -> Status:
         cloud_registry=_build_cloud_registry(node.state.topology),
         delayed_round=delayed_round,
         commit_index=log.commit_index,
-        are_reports_current=node.reports.is_current,
+        are_reports_current=node.reports.is_current and not node.reports.replays.list_awaited_gateways(),
         advice=find_advice(reason if health == "stalled" else absence),
     )
 
@@ -159,7 +159,8 @@ def _describe_missing_reports(node: CloudNode) -> str:
         return "; the restored backup's reports are not on two cloud nodes yet"
     if node.log.is_leader and not node.reports.is_current:
         return "; the leader is catching up with the other cloud nodes' reports"
-    return ""
+    names = list(map(get_gateway_name, node.reports.replays.list_replaying_gateways()))
+    return _format_names("gateways that replay their reports", names)
 
 
 def _describe_unusable_input(node: CloudNode) -> str:

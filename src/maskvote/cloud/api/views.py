@@ -90,7 +90,7 @@ class Status(msgspec.Struct, frozen=True):
 
     `is_current`: a quorum has confirmed that the view includes every command acknowledged before the request.
     `delayed_round` is the open round if it cannot commit. `advice` says what to do about `reason`.
-    `are_reports_current`: that node has caught up with the other cloud nodes' reports and alarms.
+    `are_reports_current`: that node has caught up with the other cloud nodes, and awaits no gateway's replay.
     """
 
     node: str

@@ -1,12 +1,21 @@
-"""Analyzes sensors' records in the host's background workers (journal/report-throughput.md)."""
+"""Merges the deferred reports of sensors' records, and analyzes them, in the host's background workers.
+
+See journal/report-throughput.md and journal/report-storm.md.
+"""
 
 import logging
 from collections import Counter, deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
 
 from maskvote.cloud.field.record_analysis import Analysis, AnalysisInputs, analyze_records
 from maskvote.cloud.field.update_priorities import LARGE_KINDS, QueueKind
+from maskvote.cloud.reports.records import AdmittedReport, Record, decode_admitted_reports
+from maskvote.cloud.reports.report_merging import MergeResult, merge_reports
 from maskvote.runtime.host import Callback, Host, Timer
 
 JOBS_PER_WORKER = 2  # The second one starts without waiting for the event loop.
@@ -18,7 +27,10 @@ logger = logging.getLogger(__name__)
 
 @dataclass(slots=True)
 class AnalysisTask:
-    """`sensor` has left the queue `kind` at the cluster's `time_s`. A failed task keeps `analysis` None."""
+    """`sensor` has left the queue `kind` at the cluster's `time_s`. A failed task keeps `analysis` None.
+
+    With deferred `reports`, `merge` adds them to `inputs.record`, and `analysis` is that of the result.
+    """
 
     sensor: int
     kind: QueueKind
@@ -26,6 +38,33 @@ class AnalysisTask:
     time_s: int
     is_time_confirmed: bool
     analysis: Analysis | None = None
+    reports: list[AdmittedReport] = field(default_factory=list)
+    merge: MergeResult | None = None
+
+
+class _JobResults(NamedTuple):
+    tasks: list[AnalysisTask]  # the next one last
+    is_first: bool
+
+
+class _Outcome(NamedTuple):
+    merge: MergeResult | None = None
+    analysis: Analysis | None = None
+
+
+def _run_tasks(
+    inputs: Sequence[AnalysisInputs], encoded_reports: Sequence[bytes], now_s: int
+) -> list[_Outcome]:
+    """A merge that raises gives None, so that the node repeats it, and reports its error."""
+    merges = list[MergeResult | None]([None] * len(inputs))
+    for index, reports in enumerate(map(decode_admitted_reports, encoded_reports)):
+        with suppress(Exception):
+            merges[index] = merge_reports(Record(inputs[index].record), reports) if reports else None
+    merged_inputs = [
+        item if merge is None else msgspec.structs.replace(item, record=merge.record)
+        for item, merge in zip(inputs, merges, strict=True)
+    ]
+    return list(map(_Outcome, merges, analyze_records(merged_inputs, now_s)))
 
 
 class AnalysisPool:
@@ -36,7 +75,8 @@ class AnalysisPool:
         self.task_counts: Counter[QueueKind] = Counter()
         self.sensors: set[int] = set()  # of those tasks; one with two tasks leaves with the first
         self._job_counts: Counter[int] = Counter()  # by worker
-        self._results: deque[list[AnalysisTask]] = deque()  # by job, the next task last
+        self._results: deque[_JobResults] = deque()
+        self._first_job_count = 0
         self._idle_timer: Timer | None = None
 
     @property
@@ -46,28 +86,40 @@ class AnalysisPool:
     @property
     def has_capacity(self) -> bool:
         """A job counts until its results are taken, so the workers cannot outrun the event loop."""
-        job_count = self._job_counts.total() + len(self._results)
+        job_count = self._job_counts.total() + len(self._results) - self._first_job_count
         return job_count < JOBS_PER_WORKER * len(self._host.background_workers)
 
-    def submit_tasks(self, tasks: Sequence[AnalysisTask]) -> None:
-        """`tasks` share their `time_s`."""
+    @property
+    def has_first_results(self) -> bool:
+        """Whether the next result is of a job with `is_first`."""
+        return bool(self._results) and self._results[0].is_first
+
+    @property
+    def accepts_first_job(self) -> bool:
+        """Such jobs have their own capacity, so that they wait for no backlog's results."""
+        return self._first_job_count < len(self._host.background_workers)
+
+    def submit_tasks(self, tasks: Sequence[AnalysisTask], is_first: bool = False) -> None:
+        """`tasks` share their `time_s`. With `is_first`, their results overtake those of other jobs."""
         workers = self._host.background_workers
         index = min(range(len(workers)), key=self._job_counts.__getitem__)
 
-        def finish_job(analyses: Sequence[Analysis | None]) -> None:
+        def finish_job(outcomes: Sequence[_Outcome]) -> None:
             timeout.cancel()
-            for task, analysis in zip(tasks, analyses, strict=True):
-                task.analysis = analysis
+            for task, outcome in zip(tasks, outcomes, strict=True):
+                if outcome.merge is not None or not task.reports:
+                    task.merge, task.analysis = outcome
             self._job_counts[index] -= 1
             # The next large record may await this one, so it overtakes a backlog's results.
-            position = 0 if tasks[0].kind in LARGE_KINDS else len(self._results)
-            self._results.insert(position, list(reversed(tasks)))
+            is_ahead = is_first or tasks[0].kind in LARGE_KINDS
+            position = sum(result.is_first for result in self._results) if is_ahead else len(self._results)
+            self._results.insert(position, _JobResults(list(reversed(tasks)), is_first))
             self._restart_idle_timer()
             self._on_results()
 
         def handle_error(error: Exception) -> None:
             logger.warning("analyzing %d records on the event loop, after an error: %s", len(tasks), error)
-            finish_job([None] * len(tasks))
+            finish_job([_Outcome()] * len(tasks))
 
         def handle_timeout() -> None:
             job.cancel()
@@ -76,14 +128,16 @@ class AnalysisPool:
         self._job_counts[index] += 1
         self.sensors.update(task.sensor for task in tasks)
         self.task_counts.update(task.kind for task in tasks)
-        arguments = [task.inputs for task in tasks], tasks[0].time_s
-        job = workers[index].submit_job(analyze_records, arguments, finish_job, handle_error)
+        self._first_job_count += is_first
+        encoded_reports = [msgspec.msgpack.encode(task.reports) for task in tasks]
+        arguments = [task.inputs for task in tasks], encoded_reports, tasks[0].time_s
+        job = workers[index].submit_job(_run_tasks, arguments, finish_job, handle_error)
         timeout = self._host.clock.call_later(JOB_TIMEOUT_S, handle_timeout)
 
     def take_result(self) -> AnalysisTask:
-        task = self._results[0].pop()
-        if not self._results[0]:
-            self._results.popleft()
+        task = self._results[0].tasks.pop()
+        if not self._results[0].tasks:
+            self._first_job_count -= self._results.popleft().is_first
         self.task_counts[task.kind] -= 1
         self.sensors.discard(task.sensor)
         return task

@@ -68,11 +68,12 @@ class SummaryTable:
         """Return `get_rows()` for at least the sensors with a stored row, without reading the log."""
         return self._rows
 
-    def mark_outdated(self, sensor: int) -> Rows:
+    def mark_outdated(self, sensor: int, is_saved: bool = True) -> Rows:
         """Return the sensor's row."""
         rows = self._get_chunk(sensor // CHUNK_ROW_COUNT)[sensor % CHUNK_ROW_COUNT :][:1]
         rows["due_s"] = OUTDATED
-        self.save_row(sensor)
+        if is_saved:
+            self.save_row(sensor)
         return rows
 
     def clear_row(self, sensor: int) -> None:

@@ -6,13 +6,16 @@ After an outage or a restore the whole fleet is queued.
 from collections import Counter, OrderedDict, deque
 from collections.abc import Iterable, Iterator
 from enum import IntEnum
-from itertools import filterfalse
+from itertools import filterfalse, islice
 
 from maskvote.protocol.report_backhaul import MAX_LIGHT_WEIGHT
 from maskvote.runtime.host import Clock
 
 COUNT_INTERVAL_S = 3600.0  # in which a sensor's reports go first up to MAX_LIGHT_WEIGHT
+# A large record has several reports a night. Up to this weight, the lightest sensors get every second turn.
+MAX_LARGE_LIGHT_WEIGHT = 4 * MAX_LIGHT_WEIGHT
 URGENT_TURN_COUNT = 4  # for each turn of the ROUTINE queue
+MIN_SORTED_COUNT, SORTED_SENSOR_COUNT = 256, 2**15  # Sorting the latter takes 15 ms.
 
 SensorQueue = OrderedDict[int, None]
 
@@ -44,13 +47,21 @@ class UpdateQueues:
         self._new, self._suspect, self._labelled = SensorQueue(), SensorQueue(), SensorQueue()
         self._new_weights: Counter[int] = Counter()  # by sensor, in this interval
         self._interval_end_s = 0.0
+        self._last_sorted: dict[QueueKind, int | None] = dict.fromkeys(SMALL_KINDS)  # Its turn ends a cycle.
         urgent, routine = (self._queues[kind] for kind in SMALL_KINDS)
         self._small_turns = deque([self._suspect, self._labelled, urgent] * URGENT_TURN_COUNT + [routine])
+        # Sensors of LARGE_SUSPECT, by the bit length of their weight
+        self._light_levels = [SensorQueue() for _ in range(MAX_LARGE_LIGHT_WEIGHT.bit_length() + 1)]
+        self._is_light_turn = False
         self._large_turns = deque(self._queues[kind] for kind in LARGE_KINDS)
 
     @property
     def has_new_reports(self) -> bool:
         return bool(self._new)
+
+    @property
+    def has_light_records(self) -> bool:
+        return any(self._light_levels)
 
     def count_sensors(self, *kinds: QueueKind) -> int:
         return sum([len(self._queues[kind]) for kind in kinds])
@@ -71,14 +82,32 @@ class UpdateQueues:
 
     def add_suspect_sensor(self, sensor: int, new_weight: int) -> None:
         """`new_weight` is that of MergedReports. A sensor with much of it floods, and gets no priority."""
-        if (now_s := self._clock.get_time_s()) >= self._interval_end_s:
-            self._new_weights, self._interval_end_s = Counter(), now_s + COUNT_INTERVAL_S
         if not new_weight:
             self._suspect[sensor] = None
-            return
-        self._new_weights[sensor] += new_weight
-        if self._new_weights[sensor] <= MAX_LIGHT_WEIGHT:
+        elif self._add_weight(sensor, new_weight) <= MAX_LIGHT_WEIGHT:
             self._new[sensor] = None
+
+    def rank_large_record(self, sensor: int, new_weight: int) -> None:
+        """Call it after each of its reports, and after adding it to LARGE_SUSPECT."""
+        weight = self._add_weight(sensor, new_weight)
+        is_light = 0 < weight <= MAX_LARGE_LIGHT_WEIGHT and sensor in self._queues[QueueKind.LARGE_SUSPECT]
+        for level, queue in enumerate(self._light_levels):
+            if is_light and level == weight.bit_length():
+                queue[sensor] = None
+            else:
+                queue.pop(sensor, None)
+
+    def _add_weight(self, sensor: int, new_weight: int) -> int:
+        """Return the sensor's total in this interval."""
+        if (now_s := self._clock.get_time_s()) >= self._interval_end_s:
+            self._new_weights, self._interval_end_s = Counter(), now_s + COUNT_INTERVAL_S
+        self._new_weights[sensor] += new_weight
+        return self._new_weights[sensor]
+
+    def repeat_sensor(self, sensor: int, is_new: bool) -> None:
+        """Queue a sensor again that was taken while a worker had it."""
+        self.add_sensors(QueueKind.URGENT, [sensor])
+        (self._new if is_new else self._suspect)[sensor] = None
 
     def add_labelled_sensors(self, sensors: Iterable[int]) -> None:
         self._labelled |= dict.fromkeys(sensors)
@@ -94,6 +123,9 @@ class UpdateQueues:
         queue's records, not their number.
         """
         for queue in _rotate_turns(self._small_turns):
+            for kind in SMALL_KINDS:
+                if queue is self._queues[kind] and self._last_sorted[kind] not in queue:
+                    self._last_sorted[kind] = _sort_first_sensors(queue)
             yield from self._drain_queue(queue)
 
     def _drain_queue(self, queue: SensorQueue) -> Iterator[tuple[int, QueueKind]]:
@@ -105,7 +137,9 @@ class UpdateQueues:
 
     def select_large_record(self) -> tuple[int, QueueKind]:
         """Return the next sensor of the queues of LARGE_KINDS, and the first of its kinds."""
-        sensor = next(iter(next(_rotate_turns(self._large_turns))))
+        self._is_light_turn = self.has_light_records and not self._is_light_turn
+        queues = filter(None, self._light_levels) if self._is_light_turn else _rotate_turns(self._large_turns)
+        sensor = next(iter(next(queues)))
         return sensor, next(kind for kind in LARGE_KINDS if sensor in self._queues[kind])
 
     def remove_sensor(self, sensor: int, *kinds: QueueKind) -> None:
@@ -114,6 +148,18 @@ class UpdateQueues:
             self._queues[kind].pop(sensor, None)
         for queue in (self._new, self._suspect, self._labelled) if QueueKind.URGENT in kinds else ():
             queue.pop(sensor, None)
+        for queue in self._light_levels if QueueKind.LARGE_SUSPECT in kinds else ():
+            queue.pop(sensor, None)
+
+
+def _sort_first_sensors(queue: SensorQueue) -> int | None:
+    """Return the last one. Neighbors share the pages of their records, summaries and checkpoints."""
+    sensors = (
+        sorted(islice(queue, SORTED_SENSOR_COUNT), reverse=True) if len(queue) > MIN_SORTED_COUNT else []
+    )
+    for sensor in sensors:
+        queue.move_to_end(sensor, last=False)
+    return sensors[0] if sensors else None
 
 
 def _rotate_turns(turns: deque[SensorQueue]) -> Iterator[SensorQueue]:

@@ -1,8 +1,8 @@
 """Derives the queued sensors in short steps: a few on the event loop, and a backlog in worker processes.
 
-Large records are always analyzed by a worker, and only that turn merges their deferred reports. They use all
-idle workers, and one job beside a backlog of small records or an operator's request
-(journal/report-shares.md).
+A sensor's turn first merges its deferred reports. In a backlog all reports are deferred, so the workers do
+both (journal/report-storm.md). Large records always go to a worker. They use all idle workers, and one job
+beside a backlog of small records or an operator's request (journal/report-shares.md).
 
 Invariant: every non-empty queue is served within a bounded number of steps, whatever the others hold. A step
 has separate budgets for new suspect reports, for the backlog and for submitting jobs, and the queues that
@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from itertools import filterfalse, islice
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -29,7 +30,14 @@ STEP_DELAY_S = 0.001
 UPDATES_PER_STEP, BATCHES_PER_STEP = 32, 256  # Such a budget takes 10 to 20 ms.
 MAX_INLINE_SENSOR_COUNT = 256  # Fewer small records are derived about as soon as a process starts.
 FACTS_PER_JOB = 8192  # 20 records of 91 nights, or 190 first reports: 50 to 100 ms
+FACTS_PER_REPORT = 16  # Merging a deferred report takes about as long as that many.
 BACKLOG_SENSOR_COUNT = 1000
+# Once the workers have begun, they get all small records until none has come for POOLING_HOLD_S. A job waits
+# for MIN_JOB_SENSOR_COUNT sensors while another one runs.
+POOLING_HOLD_S, MIN_JOB_SENSOR_COUNT = 1.0, 16
+NEW_REPORT_SHARE = (
+    0.05  # of the event loop's measured time in a backlog; the workers get the other new reports
+)
 # While uploads are queued, a step is followed by a pause of this many times its duration. The uploads then
 # get most of the event loop, and more of each sensor's reports share one derivation. New suspect reports
 # suspend the pause.
@@ -55,6 +63,14 @@ class UpdateScheduler:
         self._pool = AnalysisPool(host, self.schedule_step)
         self._request_count, self._slow_end_s, self._step_duration_s = 0, 0.0, 0.0
         self._is_scheduled = False
+        self._pooling_end_s = self._inline_start_s = 0.0
+        # By sensor: it was queued again while a worker had it, and whether for a new suspect report
+        self._repeated_sensors: dict[int, bool] = {}
+        reports.records.is_backlogged = self._is_pooling
+
+    @property
+    def has_running_tasks(self) -> bool:
+        return self._pool.task_counts.total() > 0
 
     @property
     def has_backlog(self) -> bool:
@@ -84,12 +100,13 @@ class UpdateScheduler:
         """Without a step, a worker's result calls it again."""
         if self._is_scheduled or not self._reports.is_synchronized:
             return
-        can_submit = self._pool.has_capacity and (self._is_pooling() or self._is_large_turn())
+        can_submit = self._pool.has_capacity and (self._is_small_turn() or self._is_large_turn())
         if can_submit or self._pool.has_results or self._has_inline_work():
-            is_urgent = self.count_sensors(QueueKind.URGENT) or self.queues.has_new_reports
+            has_new_reports = self.queues.has_new_reports or self._pool.has_first_results
+            is_urgent = self.count_sensors(QueueKind.URGENT) or has_new_reports
             is_slow = self._is_serving() and self.has_backlog and not is_urgent
             pause_s = is_slow * SLOW_STEP_DELAY_S
-            if self._reports.has_queued_uploads and not self.queues.has_new_reports:
+            if self._reports.has_queued_uploads and not has_new_reports:
                 pause_s = max(pause_s, min(UPLOAD_PAUSE_FACTOR * self._step_duration_s, MAX_UPLOAD_PAUSE_S))
             self._is_scheduled = True
             self._host.background.call_later(STEP_DELAY_S + pause_s, self._run_step)
@@ -98,16 +115,23 @@ class UpdateScheduler:
         return self._request_count > 0 or self._host.clock.get_time_s() < self._slow_end_s
 
     def _is_pooling(self) -> bool:
-        return self.queues.count_sensors(*SMALL_KINDS) > MAX_INLINE_SENSOR_COUNT
+        is_held = self._host.clock.get_time_s() < self._pooling_end_s
+        return is_held or self.queues.count_sensors(*SMALL_KINDS) > MAX_INLINE_SENSOR_COUNT
+
+    def _is_small_turn(self) -> bool:
+        has_small_job = any(self._pool.task_counts[kind] for kind in SMALL_KINDS)
+        min_count = min(MIN_JOB_SENSOR_COUNT, MAX_INLINE_SENSOR_COUNT + 1) if has_small_job else 1
+        return self._is_pooling() and self.queues.count_sensors(*SMALL_KINDS) >= min_count
 
     def _has_inline_work(self) -> bool:
-        return self.queues.has_new_reports or 0 < self.queues.count_sensors(*SMALL_KINDS) <= (
-            MAX_INLINE_SENSOR_COUNT
+        return self.queues.has_new_reports or (
+            bool(self.queues.count_sensors(*SMALL_KINDS)) and not self._is_pooling()
         )
 
     def _is_large_turn(self) -> bool:
-        has_large_job = any(self._pool.task_counts[kind] for kind in LARGE_KINDS)
-        must_yield = has_large_job and (self._is_pooling() or self._is_serving())
+        max_job_count = len(self._host.background_workers) // 2 if self.queues.has_light_records else 1
+        is_at_limit = sum(self._pool.task_counts[kind] for kind in LARGE_KINDS) >= max(1, max_job_count)
+        must_yield = is_at_limit and (self._is_pooling() or self._is_serving())
         return bool(self.queues.count_sensors(*LARGE_KINDS)) and not must_yield
 
     def _run_step(self) -> None:
@@ -115,15 +139,27 @@ class UpdateScheduler:
             self._is_scheduled = False
             return
         start_s = self._host.clock.get_time_s()
-        sensors = self._update_sensors((sensor, None) for sensor, _ in self.queues.take_new_records())
+        sensors = self._serve_new_reports()
         sensors += self._update_sensors(self._take_backlog_updates())
         if self._pool.has_capacity and self._is_large_turn():
             self._submit_large_record()
-        if self._pool.has_capacity and self._is_pooling():  # The turn above may have submitted no job.
-            self._submit_small_records()
+        if self._pool.has_capacity and self._is_small_turn():  # The turn above may have submitted no job.
+            self._submit_small_records(self.queues.take_small_records())
         self._is_scheduled, self._step_duration_s = False, self._host.clock.get_time_s() - start_s
         self._on_step(np.array(sensors, np.intp))
         self.schedule_step()
+
+    def _serve_new_reports(self) -> list[int]:
+        """Return the sensors that were derived on the event loop."""
+        if not self.queues.has_new_reports:
+            return []
+        start_s = self._host.clock.get_time_s()
+        if self._is_pooling() and start_s < self._inline_start_s and self._pool.accepts_first_job:
+            self._submit_small_records(self.queues.take_new_records(), is_new=True)
+            return []
+        sensors = self._update_sensors((sensor, None) for sensor, _ in self.queues.take_new_records())
+        self._inline_start_s = start_s + (self._host.clock.get_time_s() - start_s) / NEW_REPORT_SHARE
+        return sensors
 
     def _take_backlog_updates(self) -> Iterator[tuple[int, AnalysisTask | None]]:
         while self._pool.has_results:
@@ -138,27 +174,44 @@ class UpdateScheduler:
         for sensor, task in islice(updates, UPDATES_PER_STEP):
             if task is None and self._requeue_large_record(sensor):
                 continue
-            if sensor < self._state.fleet.sensor_count:
+            if self._is_enrolled(sensor):
                 with self._host.row_errors.isolate_sensor("alarms", sensor):
                     batch_count += self._update_sensor(sensor, task)
                 sensors.append(sensor)
+            if task is not None and sensor in self._repeated_sensors:
+                self.queues.repeat_sensor(sensor, self._repeated_sensors.pop(sensor))
             if batch_count >= BATCHES_PER_STEP:
                 break
         return sensors
 
     def _update_sensor(self, sensor: int, task: AnalysisTask | None) -> int:
         """Return the number of batches that the event loop has analyzed, which determines the cost."""
-        analysis = None if task is None else task.analysis
-        if task is not None and not self._deriver.is_task_current(task):
-            if sensor in self._reports.records.large_sensors:
+        records, analysis = self._reports.records, None if task is None else task.analysis
+        if task is not None and analysis is not None and not self._finish_task(task):
+            if sensor in records.large_sensors:
                 self.queues.add_sensors(max(QueueKind.LARGE_REQUIRED, task.kind), [sensor])
                 return 0
             analysis = None
+        if analysis is None:
+            records.merge_due_backlog(sensor)
         try:
             batch_count = self._deriver.update_sensor(sensor, analysis)
-        finally:  # Its own events have queued it again.
-            self.queues.remove_sensor(sensor, *SMALL_KINDS, QueueKind.LARGE_REQUIRED)
+        finally:  # Its merge and its own events have queued it again.
+            if not records.has_due_backlog(sensor):
+                self.queues.remove_sensor(sensor, *QueueKind)
+            elif sensor in records.large_sensors:
+                self.queues.remove_sensor(sensor, *SMALL_KINDS, QueueKind.LARGE_REQUIRED)
         return batch_count if analysis is None else 0
+
+    def _finish_task(self, task: AnalysisTask) -> bool:
+        """Store its merge, if that still applies. Return whether its analysis does."""
+        if task.merge is not None:
+            if not self._reports.records.finish_merge(
+                task.sensor, task.inputs.record, task.reports, task.merge
+            ):
+                return False
+            task.inputs = msgspec.structs.replace(task.inputs, record=task.merge.record)
+        return self._deriver.is_task_current(task)
 
     def _requeue_large_record(self, sensor: int) -> bool:
         """Return whether `sensor`, which has left the queues of SMALL_KINDS, has moved to LARGE_REQUIRED."""
@@ -166,25 +219,39 @@ class UpdateScheduler:
             self.queues.add_sensors(QueueKind.LARGE_REQUIRED, [sensor])
         return is_large
 
-    def _submit_small_records(self) -> None:
+    def _create_task(self, sensor: int, kind: QueueKind, time_s: int) -> AnalysisTask:
+        reports = self._reports.records.read_due_reports(sensor)
+        task = self._deriver.create_task(sensor, kind, time_s)
+        task.reports = reports
+        return task
+
+    def _submit_small_records(self, sensors: Iterator[tuple[int, QueueKind]], is_new: bool = False) -> None:
         tasks, fact_count, time_s = list[AnalysisTask](), 0, self._reports.clock.get_time_s()
-        for sensor, kind in self.queues.take_small_records():
+        for sensor, kind in sensors:
             fact_count += BASE_FACT_COUNT
-            if not self._requeue_large_record(sensor) and sensor < self._state.fleet.sensor_count:
+            if sensor in self._pool.sensors:  # The first result would invalidate a second one.
+                self._repeated_sensors[sensor] = is_new or self._repeated_sensors.get(sensor, False)
+            elif not self._requeue_large_record(sensor) and self._is_enrolled(sensor):
                 with self._host.row_errors.isolate_sensor("alarms", sensor):
-                    tasks.append(self._deriver.create_task(sensor, kind, time_s))
-                    fact_count += count_facts(tasks[-1].inputs.record)
+                    tasks.append(self._create_task(sensor, kind, time_s))
+                    fact_count += count_facts(tasks[-1].inputs.record) + FACTS_PER_REPORT * len(
+                        tasks[-1].reports
+                    )
             if fact_count >= FACTS_PER_JOB:
                 break
         if tasks:
-            self._pool.submit_tasks(tasks)
+            self._pooling_end_s = self._host.clock.get_time_s() + POOLING_HOLD_S
+            self._pool.submit_tasks(tasks, is_first=is_new)
 
     def _submit_large_record(self) -> None:
-        """A small record is here only for its deferred reports, and their merge queues it like any other."""
-        (sensor, kind), records = self.queues.select_large_record(), self._reports.records
-        records.merge_due_backlog(sensor)
+        sensor, kind = self.queues.select_large_record()
         self.queues.remove_sensor(sensor, *LARGE_KINDS)
-        if sensor in records.large_sensors and sensor < self._state.fleet.sensor_count:
+        if self._is_enrolled(sensor):
             with self._host.row_errors.isolate_sensor("alarms", sensor):
-                task = self._deriver.create_task(sensor, kind, self._reports.clock.get_time_s())
-                self._pool.submit_tasks([task])
+                self._pool.submit_tasks([self._create_task(sensor, kind, self._reports.clock.get_time_s())])
+
+    def _is_enrolled(self, sensor: int) -> bool:
+        """Return False if the enrollment awaits the next version, and then merge its deferred reports."""
+        if not (is_enrolled := sensor < self._state.fleet.sensor_count):
+            self._reports.records.merge_due_backlog(sensor)
+        return is_enrolled

@@ -1,7 +1,7 @@
 """Each cloud node announces its tables' changed digests, and pulls the buckets in which a peer differs."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -22,6 +22,9 @@ from maskvote.runtime.host import Host
 # window of open requests grows only while their replies queue for less than MAX_QUEUE_DELAY_S.
 MAX_ANNOUNCED_BUCKET_COUNT = 512
 MIN_WINDOW_SIZE, MAX_WINDOW_SIZE, MAX_QUEUE_DELAY_S = 2, 32, 0.1
+# A node that works through a backlog gets most of its peers' rows from the gateways too, and merges them in
+# its workers. Outside a pass, it then requests only this many buckets per tick, peer and table.
+BUSY_BUCKET_COUNT = 1
 BUCKET_INDEX_TYPE = np.dtype("<u4")
 
 
@@ -59,6 +62,7 @@ class _Exchange:
     required: set[int] = field(default_factory=set)  # the buckets that the current pass still awaits
     window_size: int = MIN_WINDOW_SIZE
     min_latency_s: float = math.inf
+    request_count: int = 0  # since the last tick
 
 
 def _resize_digests(digests: Digests, length: int) -> Digests:
@@ -74,6 +78,7 @@ class AntiEntropy:
 
     def __init__(self, host: Host, tables: Mapping[str, ReplicatedTable]) -> None:
         self._host, self._tables, self.sensor_count = host, tables, 0
+        self.is_throttled: Callable[[str], bool] = lambda table: False
         self._exchanges: dict[str, dict[str, _Exchange]] = {}  # by peer and table
 
     def handle_connect(self, peer: str) -> None:
@@ -89,6 +94,9 @@ class AntiEntropy:
             if self.is_announced(peer):
                 self.announce_changes(peer)
             self._check_epochs(peer)
+            for name, exchange in self._exchanges[peer].items():
+                exchange.request_count = 0
+                self._request_buckets(peer, self._tables[name], exchange)
 
     def announce_changes(self, peer: str) -> None:
         """Once `is_announced`, the peer's session has the digests of all rows that this node has now."""
@@ -110,10 +118,12 @@ class AntiEntropy:
         for name, exchange in self._exchanges[peer].items():
             self._queue_buckets(peer, self._tables[name], exchange)
             exchange.required = {*exchange.queued, *exchange.requested}
+            self._request_buckets(peer, self._tables[name], exchange)
 
-    def is_pass_complete(self, peer: str) -> bool:
+    def is_pass_complete(self, peer: str, table: str | None = None) -> bool:
+        """Without `table`, it must be so for all of them."""
         self._check_epochs(peer)
-        return not any(exchange.required for exchange in self._exchanges[peer].values())
+        return not any(item.required for name, item in self._exchanges[peer].items() if table in (None, name))
 
     def count_required_buckets(self, peer: str) -> int:
         return sum(len(exchange.required) for exchange in self._exchanges[peer].values())
@@ -147,20 +157,20 @@ class AntiEntropy:
     def _send_rows(
         self, peer: str, table: ReplicatedTable, exchange: _Exchange, request: BucketRequest
     ) -> None:
-        digests = table.get_row_digests(request.bucket)
-        offsets = np.flatnonzero(
-            (digests != 0) & (digests != np.frombuffer(request.row_digests, DIGEST_TYPE))
-        )
+        digests, held = table.get_row_digests(request.bucket), np.frombuffer(request.row_digests, DIGEST_TYPE)
+        offsets = np.flatnonzero((digests != 0) & (digests != held))
         keys = (offsets + request.bucket * BUCKET_KEY_COUNT).tolist()
         rows = {key: value for key in keys if (value := table.get_row(key))}
         digest = exchange.announced[request.bucket] = table.compute_bucket_digest(request.bucket)
-        self._host.send(peer, BucketRows(table.name, request.bucket, digest, rows))
+        held_digests = dict(zip(keys, held[offsets].tolist(), strict=True))
+        ancestors = {key: held_digests[key] for key in rows if table.is_ancestor(key, held_digests[key])}
+        self._host.send(peer, BucketRows(table.name, request.bucket, digest, rows, ancestors))
 
     def _merge_rows(self, peer: str, table: ReplicatedTable, exchange: _Exchange, reply: BucketRows) -> None:
         request, key_count = exchange.requested.pop(reply.bucket), table.get_key_count(self.sensor_count)
         for key, value in reply.rows.items():
             if key < key_count:
-                table.merge_foreign_row(key, value)
+                table.merge_foreign_row(key, value, reply.ancestors.get(key))
         self._host.counters["pulled_report_rows"] += len(reply.rows)
         latency_s = self._host.clock.get_time_s() - request.sent_s
         exchange.min_latency_s = min(exchange.min_latency_s, latency_s)
@@ -201,7 +211,10 @@ class AntiEntropy:
 
     def _request_buckets(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
         others = [tables[table.name] for name, tables in self._exchanges.items() if name != peer]
+        is_throttled = not exchange.required and self.is_throttled(table.name)
         while exchange.queued and len(exchange.requested) < exchange.window_size:
+            if is_throttled and exchange.request_count >= BUSY_BUCKET_COUNT:
+                break
             if (bucket := exchange.queued.pop()) in exchange.requested:
                 continue
             if table.compute_bucket_digest(bucket) == exchange.peer_digests[bucket]:
@@ -210,5 +223,6 @@ class AntiEntropy:
                 exchange.queued.insert(0, bucket)  # The other peer's reply probably has the same rows.
             else:
                 exchange.requested[bucket] = _OpenRequest(exchange.epoch, self._host.clock.get_time_s())
+                exchange.request_count += 1
                 digests = table.get_row_digests(bucket).tobytes()
                 self._host.send(peer, BucketRequest(table.name, bucket, digests))

@@ -8,7 +8,7 @@ import numpy as np
 
 from maskvote.cloud.reports import record_codec
 from maskvote.cloud.reports.admission import RECORD_TABLE
-from maskvote.cloud.reports.records import Record
+from maskvote.cloud.reports.records import decode_admitted_reports
 from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.reports.uploads import CURSOR_TABLE
 from maskvote.cloud.state.commands import MAX_GATEWAY_COUNT
@@ -48,7 +48,7 @@ def export_pages(reports: ReportService) -> tuple[int, Iterator[bytes]]:
     deletion_count = _count_deletions(reports)
     selections = [
         (table, keys[start : start + PAGE_ROW_COUNT])
-        for table, keys in ((table, table.list_keys()) for table in reports.tables.values())
+        for table, keys in ((table, table.list_exported_keys()) for table in reports.tables.values())
         for start in range(0, len(keys), PAGE_ROW_COUNT)
     ]
 
@@ -124,8 +124,8 @@ def _validate_record(row: bytes) -> None:
     for anchors in filter(len, (tables.arrivals, tables.tokens)):
         if anchors[:, record_codec.TIME].max() > _MAX_MINUTE:
             raise ValueError("the time of an arrival or token is out of range")
-    if deferred_reports:
-        Record(row)
+    for admitted in decode_admitted_reports(deferred_reports) if deferred_reports else ():
+        admitted.decode_report()  # One whose merge fails stays deferred, and must not prevent the restore.
 
 
 def _require_key_and_row(key: int, row: bytes) -> None:

@@ -15,6 +15,7 @@ import msgspec
 from maskvote.cloud.reports.anti_entropy import AntiEntropy
 from maskvote.cloud.reports.pending_reports import get_pending_reports
 from maskvote.cloud.reports.record_store import RecordTable
+from maskvote.cloud.reports.replays import ReplayTracker
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
 from maskvote.protocol.report_backhaul import (
@@ -26,6 +27,7 @@ from maskvote.protocol.report_backhaul import (
     PassProgress,
     PassRequest,
     QueueCursor,
+    UnmergedReports,
 )
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
@@ -45,6 +47,7 @@ TAKEOVER_DELAY_S, TAKEOVER_INTERVAL_S = 1.0, 10.0
 
 class CursorStore(Protocol):
     records: RecordTable  # It has the reports before the cursors.
+    replays: ReplayTracker
 
     def export_cursors(self) -> dict[int, QueueCursor]: ...
 
@@ -98,7 +101,7 @@ class CatchUp:
         self._reconnect_deadlines_s: dict[str, float] = {}
         self._incarnation = self._log.incarnation_counter
         self._is_current = self._was_current = False  # the latter since this node's boot
-        self._is_new, self._request_count = False, 0
+        self._is_new, self._request_count, self._is_restoring = False, 0, False
         self._tick_s = self._live_peer_s = self._current_leader_s = host.clock.get_time_s()
         self._current_peer_s = self._takeover_s = -math.inf
         self._boot_s, self._live_times_s = self._tick_s, dict[str, float]()  # by peer
@@ -121,6 +124,18 @@ class CatchUp:
             return True
         is_timed_out = self._host.clock.get_time_s() >= self._current_peer_s + CURRENT_PEER_TIMEOUT_S
         return self._was_current and self.is_complete and is_timed_out
+
+    def has_peer_rows(self, table: str) -> bool:
+        """Whether this node's copy is complete, and its pass over a current peer has finished that table."""
+        self._check_absence()
+        return self.is_complete and any(
+            session.marker is not None
+            and self._read_state(session.marker.status) is CopyState.CURRENT
+            and session.pass_number >= self._min_pass_number
+            and self._log.commit_index >= session.marker.commit_index
+            and self._exchanges.is_pass_complete(peer, table)
+            for peer, session in self._sessions.items()
+        )
 
     def get_status(self) -> CopyStatus:
         state = CopyState.COMPLETE if self.is_complete else CopyState.INCOMPLETE
@@ -160,14 +175,15 @@ class CatchUp:
         return self._pass_number
 
     def is_barrier_passed(self, number: int) -> bool:
-        """Whether this node is current, and has all that its live peers had stored at `start_barrier`."""
+        """Whether this node is current, awaits no replay, and has what its live peers had at that barrier."""
         sessions = {peer: session for peer, session in self._sessions.items() if self._log.is_peer_live(peer)}
         are_passes_complete = all(
             # A damaged row may have been deleted since the session's pass ended, and must be pulled again.
             item.is_pass_complete and item.barrier_number >= number and self._exchanges.is_pass_complete(peer)
             for peer, item in sessions.items()
         )
-        return self.is_current and bool(sessions) and are_passes_complete
+        is_passed = self.is_current and bool(sessions) and are_passes_complete
+        return is_passed and not self._cursors.replays.list_awaited_gateways()
 
     def handle_connect(self, peer: str) -> None:
         self._sessions[peer] = _Session()
@@ -193,6 +209,8 @@ class CatchUp:
                 session.request, session.sent_unflushed_count = message, None
             case PassProgress():
                 session.unflushed_count = message.sensor_count
+            case UnmergedReports() if message.sensor < self._state.next_fleet.sensor_count:
+                self._records.import_row(message.sensor, message.row)
             case PassMarker() if message.request_id == session.request_id:
                 session.marker, session.unflushed_count = message, 0
                 self._exchanges.start_pass(peer)
@@ -204,6 +222,9 @@ class CatchUp:
 
     def update_state(self) -> None:
         self._check_absence()
+        was_restoring, self._is_restoring = self._is_restoring, get_pending_reports(self._state) is not None
+        if was_restoring and not (self._is_restoring or self.is_complete):
+            self._mark_outdated()  # Its passes may precede the backup's rows, which two peers have now.
         self._exchanges.sensor_count = self._state.next_fleet.sensor_count
         for peer, session in self._sessions.items() if self.is_loaded else ():
             self._answer_request(peer, session)
@@ -265,13 +286,15 @@ class CatchUp:
             session.unsent_marker = None
 
     def _advance_flush(self, peer: str, session: _Session) -> bool:
-        """Return whether the reports that were deferred at the request are in the rows."""
+        """Return whether the reports that were deferred at the request are in the rows, or were sent."""
         if session.sent_unflushed_count is None:
             session.sent_unflushed_count = 0
             self._records.flush_backlogs()
         if (count := self._records.count_unflushed_sensors()) != session.sent_unflushed_count:
             session.sent_unflushed_count = count
             self._host.send(peer, PassProgress(count))
+        for sensor in () if count else self._records.list_failed_sensors():
+            self._host.send(peer, UnmergedReports(sensor, self._records.export_row(sensor)))
         return not count
 
     def _advance_pass(self, peer: str, session: _Session) -> None:
@@ -311,7 +334,7 @@ class CatchUp:
             return bool(states)
         has_complete_copy = self.is_complete or CopyState.COMPLETE in states
         if len(states) == CLOUD_NODE_COUNT - 1:  # No other copy exists, except in a backup.
-            return has_complete_copy or get_pending_reports(self._state) is None
+            return has_complete_copy or not self._is_restoring
         now_s = self._host.clock.get_time_s()
         awaited = {peer for peer, deadline_s in self._reconnect_deadlines_s.items() if now_s < deadline_s}
         for peer, session in self._sessions.items():

@@ -50,7 +50,7 @@ class ContactTable:
     ) -> None:
         self._state, self._clock, self.row_type = state, clock, row_type
         self.table = ReplicatedTable(host, name, self._merge_chunks, SENSORS_PER_KEY, buffer)
-        self.buffer = buffer
+        self.buffer, self._is_adding = buffer, False
         self._rows: Contacts = np.zeros(0, self.row_type)
         self._listeners: list[Callable[[NDArray[np.intp]], object]] = []
         for key, value in reversed(scan_intact_rows(host.store, name)[0]):
@@ -73,13 +73,21 @@ class ContactTable:
         return self._rows.take(sensors)
 
     def add_contacts(self, contacts: Contacts) -> None:
-        keys, offsets = np.divmod(contacts["sensor"], SENSORS_PER_KEY)
-        now_s = self._clock.get_time_s()
-        for key in np.unique(keys).tolist():
-            chunk = np.zeros(SENSORS_PER_KEY, self.row_type)
-            chunk[offsets[keys == key]] = contacts[keys == key]
-            chunk["contact_s"][chunk["contact_s"] > now_s + MAX_CLOCK_DIFFERENCE_S] = now_s
-            self.table.merge_row(key, chunk.tobytes())
+        """They are merged in memory at once, since an upload has about one for each chunk."""
+        added, now_s = contacts.copy(), self._clock.get_time_s()
+        added["contact_s"][added["contact_s"] > now_s + MAX_CLOCK_DIFFERENCE_S] = now_s
+        held = self.take_rows(added["sensor"])
+        merged = self._select_winners(np.stack([held, added]))
+        is_changed = merged != held
+        sensors = added["sensor"][is_changed].astype(np.intp)
+        stored = {key: self.table.get_row(key) for key in np.unique(sensors // SENSORS_PER_KEY).tolist()}
+        self._rows[sensors], self._is_adding = merged[is_changed], True
+        try:
+            for key, value in stored.items():
+                self.table.replace_row(key, value, self._get_chunk(key).tobytes())
+        finally:
+            self._is_adding = False
+        self._announce_changes(sensors, held["contact_s"][is_changed])
 
     def _get_chunk(self, key: int) -> Contacts:
         if (missing_count := (key + 1) * SENSORS_PER_KEY - len(self._rows)) > 0:
@@ -89,34 +97,45 @@ class ContactTable:
 
     def _read_chunk(self, key: int) -> None:
         """Memory repairs a damaged row."""
+        if self._is_adding:
+            return
         chunk, value = self._get_chunk(key), self.table.get_row(key)
         if not value and chunk["contact_s"].any() and key * SENSORS_PER_KEY < self._state.fleet.sensor_count:
             self.table.merge_row(key, chunk.tobytes())
             return
         stored = np.frombuffer(value or bytes(chunk.nbytes), self.row_type)
         offsets = np.flatnonzero(stored != chunk)
-        if self.table.name == CONTACT_TABLE and self._has_old_contact(chunk["contact_s"][offsets]):
-            self.buffer.write_row(CONTACT_TABLE, key)
-        chunk[:] = stored
-        for listener in self._listeners:
-            listener(offsets + key * SENSORS_PER_KEY)
+        replaced_times_s, chunk[:] = chunk["contact_s"][offsets], stored
+        self._announce_changes(offsets + key * SENSORS_PER_KEY, replaced_times_s)
 
-    def _has_old_contact(self, times_s: NDArray[np.uint32]) -> bool:
+    def _announce_changes(self, sensors: NDArray[np.intp], replaced_times_s: NDArray[np.uint32]) -> None:
+        if len(sensors) and self.table.name == CONTACT_TABLE:
+            for key in np.unique(
+                sensors[self._select_old_times(replaced_times_s)] // SENSORS_PER_KEY
+            ).tolist():
+                self.buffer.write_row(CONTACT_TABLE, key)
+        for listener in self._listeners if len(sensors) else ():
+            listener(sensors)
+
+    def _select_old_times(self, times_s: NDArray[np.uint32]) -> NDArray[np.bool_]:
         """The silence of a sensor without a contact counts from the genesis, or later."""
         times_s = np.where(times_s > 0, times_s, get_genesis_time_s(self._state))
-        return bool((times_s < self._clock.get_time_s() - MAX_REPLACED_AGE_S).any())
+        return times_s < self._clock.get_time_s() - MAX_REPLACED_AGE_S
 
     def _merge_chunks(self, held: bytes, other: bytes) -> bytes:
-        """The later contact wins, unless it is in the future: wrong clocks have then dated it.
+        pairs = np.frombuffer(held + other, self.row_type).reshape(2, SENSORS_PER_KEY)
+        return self._select_winners(pairs).tobytes()
+
+    def _select_winners(self, pairs: Contacts) -> Contacts:
+        """`pairs` has the shape [2, n]. The later contact wins, unless wrong clocks put it in the future.
 
         An early fetch may be a replay, so it loses against an ordinary contact and an earlier early fetch.
         Invariant: the winner is the maximum of a total order, so the order of the merges does not matter.
         """
-        pairs = np.frombuffer(held + other, self.row_type).reshape(2, SENSORS_PER_KEY)
         ranks, has_contact = pairs["contact_s"].astype(np.int64), pairs["contact_s"] > 0
         is_past = has_contact & (ranks <= self._clock.get_time_s() + MAX_CLOCK_DIFFERENCE_S)
         if self.row_type == CONTACT_ROW:
             ranks[pairs["label_cursor"] == EARLY_FETCH_CURSOR] *= -1
         other_fields = (pairs[name] for name in (self.row_type.names or ())[:1:-1])
         order = np.lexsort((*other_fields, ranks, has_contact, is_past), axis=0)
-        return np.take_along_axis(pairs, order[1:], axis=0).tobytes()
+        return np.asarray(np.take_along_axis(pairs, order[1:], axis=0)[0])

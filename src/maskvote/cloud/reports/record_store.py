@@ -1,19 +1,20 @@
-"""Limits each sensor's share of this node's time, by deferring its reports (journal/report-shares.md).
+"""Defers the reports of a sensor beyond its share of this node's time, and all those in a backlog.
 
 Storing a deferred report costs its own size. Merging costs the record's size, as does the derivation that
-follows, so all of a sensor's deferred reports are merged at once. Costs are estimated from counts, which
-keeps the deterministic simulation repeatable.
+follows, so all of a sensor's deferred reports are merged at once, in a backlog by a worker. Costs are
+estimated from counts, which keeps the deterministic simulation repeatable (journal/report-shares.md).
 """
 
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable
 from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
-from maskvote.cloud.reports.record_codec import count_facts
+from maskvote.cloud.reports.record_codec import count_facts, decompress_record
 from maskvote.cloud.reports.records import (
     AdmittedReport,
     Record,
@@ -21,7 +22,8 @@ from maskvote.cloud.reports.records import (
     decode_admitted_reports,
     merge_records,
 )
-from maskvote.cloud.reports.replicated_table import ReplicatedTable
+from maskvote.cloud.reports.replicated_table import DIGEST_TYPE, ReplicatedTable
+from maskvote.cloud.reports.report_merging import MergeResult, merge_reports
 from maskvote.errors import DamagedRowError
 from maskvote.protocol.report_backhaul import compute_report_weight
 from maskvote.protocol.reports import Report, is_suspect
@@ -44,8 +46,10 @@ RETRY_DELAY_S = 600.0  # after a merge that has raised an exception
 MAX_NEW_AGE_S = 600  # of a report at its arrival, by its gateway
 LOADED_KEY_COUNT = 1024
 FLUSHED_FACTS_PER_STEP = 8192
+ANCESTOR_COUNT = 3  # A morning changes a record up to that often: by each gateway, and by a peer.
+DEFERRAL_FACT_COUNT = 40  # Deferring a sensor's reports takes about as long as merging this many facts.
 
-_Report = tuple[AdmittedReport, Report | None]  # The second saves decoding the first again.
+_Reports = list[tuple[AdmittedReport, Report]]  # each with its decoded form
 
 
 class MergedReports(NamedTuple):
@@ -56,33 +60,34 @@ class MergedReports(NamedTuple):
 
 
 class _DeferredRow(msgspec.Struct, frozen=True, array_like=True):
-    """`reports` is an encoded list of AdmittedReports, which `gateways` have forwarded."""
+    """`reports` is an encoded list of AdmittedReports. `first_sequences` has their lowest, by gateway."""
 
     weight: int
-    gateways: set[int]
+    first_sequences: dict[int, int]
     reports: msgspec.Raw
     is_suspect: bool = False
+    is_large: bool = False  # A start needs it before it has read the record.
 
 
 _decode_row = msgspec.msgpack.Decoder(_DeferredRow).decode
 
 
-@dataclass(slots=True)
-class _Backlog:
-    """It is due, unless `timer` awaits the sensor's share."""
+class _Backlog(msgspec.Struct, gc=False):
+    """It is due, unless `timer` awaits the sensor's share. A backlog can have one for each sensor."""
 
     weight: int = 0
-    gateways: set[int] = field(default_factory=set)
+    first_sequences: dict[int, int] = {}
     is_suspect: bool = False
+    has_failed: bool = False  # Its last merge has raised an exception.
     timer: Timer | None = None
 
 
 class RecordTable(ReplicatedTable):
     """Invariant: an admitted report is in its sensor's record, or in that sensor's row of DEFERRED_TABLE.
 
-    `on_loss(sensor)` follows the deletion of a damaged row of that table. After a merge of reports,
-    `on_reports(sensor, merged)` follows the listeners, and `on_conflict(sensor, journal_id)` says
-    that the sensor has continued that journal from an old disk.
+    `on_loss(sensor)` follows the deletion of a damaged row of that table. `on_reports(sensor, merged)`
+    follows a merge or a deferral, and `on_conflict(sensor, journal_id)` says that the sensor has
+    continued that journal from an old disk. While `is_backlogged()`, a report for any record is deferred.
     """
 
     def __init__(self, host: Host, name: str, sensor_count: int) -> None:
@@ -91,23 +96,54 @@ class RecordTable(ReplicatedTable):
         self.on_loss: Callable[[int], object] = lambda sensor: None
         self.on_conflict: Callable[[int, bytes], object] = lambda sensor, journal_id: None
         self.on_reports: Callable[[int, MergedReports], object] = lambda sensor, merged: None
+        self.is_backlogged: Callable[[], bool] = lambda: False
         self._on_due: Callable[[int, bool], object] = lambda sensor, is_suspect: None
         self.large_sensors: set[int] = set()  # whose records exceed MAX_SMALL_FACT_COUNT
         self._backlogs: dict[int, _Backlog] = {}  # by sensor
         self._unflushed: OrderedDict[int, None] = OrderedDict()  # a subset of their keys
         self._is_flush_scheduled = False
         self._repaid_times_s: dict[int, float] = {}  # by sensor: when its share has covered its merges
+        self._ancestors = np.zeros((0, ANCESTOR_COUNT), DIGEST_TYPE)  # by sensor: earlier digests, or 0
         self._load_backlogs(sensor_count)
 
     def watch_due_backlogs(self, on_due: Callable[[int, bool], object]) -> None:
-        """`on_due(sensor, is_suspect)` asks for a later `merge_due_backlog`. Call it before any report."""
+        """`on_due(sensor, is_suspect)` asks for a later `merge_due_backlog` or `finish_merge`."""
         self._on_due = on_due
         for sensor, backlog in self._backlogs.items():
-            on_due(sensor, backlog.is_suspect)
+            if backlog.timer is None:
+                on_due(sensor, backlog.is_suspect)
+
+    def has_due_backlog(self, sensor: int) -> bool:
+        return sensor in self._backlogs and self._backlogs[sensor].timer is None
 
     def merge_due_backlog(self, sensor: int) -> None:
-        if sensor in self._backlogs and self._backlogs[sensor].timer is None:
+        if self.has_due_backlog(sensor):
             self._merge_backlog(sensor)
+
+    def read_due_reports(self, sensor: int) -> list[AdmittedReport]:
+        return self._read_deferred_reports(sensor) if self.has_due_backlog(sensor) else []
+
+    def finish_merge(
+        self, sensor: int, held: bytes, reports: list[AdmittedReport], result: MergeResult
+    ) -> bool:
+        """Store a worker's merge of `read_due_reports` into `held`. Return False if that has changed.
+
+        Later reports stay deferred, so a gateway that repeats a report cannot invalidate every result.
+        """
+        deferred = self._read_deferred_reports(sensor)
+        if self.get_row(sensor) != held or deferred[: len(reports)] != reports:
+            return False
+        backlog, later = self._backlogs[sensor], deferred[len(reports) :]
+        with self._host.row_errors.isolate_sensor("reports", sensor):  # It ends an earlier failure.
+            self._store_record(sensor, held, result)
+        is_unflushed = sensor in self._unflushed
+        self._delete_deferred_reports(sensor)
+        if later:
+            self._extend_backlog(sensor, backlog.first_sequences, _decode_reports(later))
+            self._write_backlog(sensor, later)
+            if is_unflushed:
+                self._unflushed[sensor] = None
+        return True
 
     def flush_backlogs(self) -> None:
         """Merge all reports that are deferred now, ahead of their sensors' shares: one merge per sensor."""
@@ -117,41 +153,67 @@ class RecordTable(ReplicatedTable):
     def count_unflushed_sensors(self) -> int:
         return len(self._unflushed)
 
+    def list_failed_sensors(self) -> list[int]:
+        """Return those whose deferred reports the last flush could not merge."""
+        return [sensor for sensor, backlog in self._backlogs.items() if backlog.has_failed]
+
     def is_paused(self, sensor: int) -> bool:
         return sensor in self._backlogs and self._backlogs[sensor].weight >= PAUSE_WEIGHT
 
-    def list_deferring_gateways(self) -> set[int]:
-        """Return the gateways that have forwarded a report which the replicated rows lack."""
-        return {gateway for backlog in self._backlogs.values() for gateway in backlog.gateways}
+    def find_first_deferred_sequences(self) -> dict[int, int]:
+        """Return, by gateway, the sequence number of its first report that the replicated rows lack."""
+        sequences: dict[int, int] = {}
+        for backlog in self._backlogs.values():
+            _lower_sequences(sequences, backlog.first_sequences)
+        return sequences
 
-    def add_reports(self, sensor: int, gateway: int, reports: list[tuple[AdmittedReport, Report]]) -> int:
+    def add_reports(self, sensor: int, gateway: int, reports: _Reports) -> int:
         """Merge or defer `reports`. Return the number of facts that this has handled."""
         weight = sum(compute_report_weight(len(report.batches)) for _, report in reports)
-        if sensor not in self._backlogs:
-            held, now_s = self.get_row(sensor), self._host.clock.get_time_s()
-            is_small = count_facts(held) <= MAX_SMALL_FACT_COUNT
-            is_due = is_small and self._repaid_times_s.get(sensor, 0.0) < now_s + BURST_S
-            if is_due and (fact_count := self._merge_reports(sensor, held, reports)) is not None:
-                return weight + fact_count
-        deferred = self._read_deferred_reports(sensor) + [admitted for admitted, _ in reports]
-        if (backlog := self._backlogs.get(sensor)) is None:
-            backlog = self._backlogs[sensor] = _Backlog()
-            self._await_share(sensor)
-        backlog.weight += weight
-        backlog.gateways.add(gateway)
-        backlog.is_suspect |= any(is_suspect(batch) for _, report in reports for batch in report.batches)
-        if backlog.timer is None:
-            self._on_due(sensor, backlog.is_suspect)
-        encoded = msgspec.Raw(msgspec.msgpack.encode(deferred))
-        row = _DeferredRow(backlog.weight, backlog.gateways, encoded, backlog.is_suspect)
-        self._host.store.put(DEFERRED_TABLE, sensor, msgspec.msgpack.encode(row))
-        self._host.counters["deferred_reports"] += len(reports)
-        return weight + (self._merge_backlog(sensor) if backlog.weight >= MAX_WEIGHT else 0)
+        admitted_reports, fact_count = [admitted for admitted, _ in reports], None
+        if sensor not in self._backlogs and not (self.is_backlogged() and self.has_row(sensor)):
+            held = self.get_row(sensor)
+            if self._classify_record(sensor, held) and self._is_within_burst(sensor):
+                fact_count = self._merge_reports(sensor, held, admitted_reports)
+        if fact_count is None:
+            first_sequence = min(admitted.forwarded.sequence for admitted in admitted_reports)
+            deferred = self._read_deferred_reports(sensor) + admitted_reports
+            backlog = self._extend_backlog(sensor, {gateway: first_sequence}, reports)
+            self._write_backlog(sensor, deferred)
+            self._host.counters["deferred_reports"] += len(reports)
+            fact_count = self._merge_backlog(sensor) if backlog.weight >= MAX_WEIGHT else DEFERRAL_FACT_COUNT
+        new_weight = sum(
+            compute_report_weight(len(report.batches))
+            for admitted, report in reports
+            if admitted.arrival_s - admitted.forwarded.received_s < MAX_NEW_AGE_S
+        )
+        self.on_reports(sensor, MergedReports(_has_suspect_batch(reports), new_weight))
+        return weight + fact_count
+
+    def is_ancestor(self, key: int, digest: int) -> bool:
+        return bool(digest) and key < len(self._ancestors) and digest in self._ancestors[key].tolist()
+
+    def list_exported_keys(self) -> NDArray[np.intp]:
+        """A sensor whose first merge has failed has only deferred reports."""
+        keys, deferring = self.list_keys(), np.fromiter(self._backlogs, np.intp)
+        return np.append(keys, deferring[~np.isin(deferring, keys, kind="table")])
 
     def export_row(self, key: int) -> bytes:
         if key not in self._backlogs or not (deferred := self._read_deferred_reports(key)):
             return self.get_row(key)
         return append_reports(self.get_row(key), deferred)
+
+    def import_row(self, key: int, value: bytes) -> None:
+        """Its deferred reports are merged now. If that fails, they are deferred here too."""
+        with self._host.row_errors.isolate_sensor("deferred reports", key):
+            suffix = decompress_record(value)[1]
+            self.merge_foreign_row(key, value[: len(value) - len(suffix)])
+            if suffix:
+                held = dict.fromkeys(self._read_deferred_reports(key))
+                added = [admitted for admitted in decode_admitted_reports(suffix) if admitted not in held]
+                self._extend_backlog(key, {}, _decode_reports(added))
+                self._write_backlog(key, [*held, *added])
+                self._merge_backlog(key)
 
     def delete_row(self, key: int) -> None:
         """After a restore the index may be another sensor's. After damage the gateways resend the reports."""
@@ -167,9 +229,39 @@ class RecordTable(ReplicatedTable):
         now_s = self._host.clock.get_time_s()
         self._repaid_times_s = {key: time_s for key, time_s in self._repaid_times_s.items() if time_s > now_s}
 
-    def _merge_reports(self, sensor: int, held: bytes, reports: Sequence[_Report]) -> int | None:
+    def _classify_record(self, sensor: int, value: bytes) -> bool:
+        """Update `large_sensors`, and return whether the record is small."""
+        if is_small := count_facts(value) <= MAX_SMALL_FACT_COUNT:
+            self.large_sensors.discard(sensor)
+        else:
+            self.large_sensors.add(sensor)
+        return is_small
+
+    def _is_within_burst(self, sensor: int) -> bool:
+        return self._repaid_times_s.get(sensor, 0.0) < self._host.clock.get_time_s() + BURST_S
+
+    def _extend_backlog(self, sensor: int, first_sequences: dict[int, int], reports: _Reports) -> _Backlog:
+        """Call `_write_backlog` next."""
+        if (backlog := self._backlogs.get(sensor)) is None:
+            backlog = self._backlogs[sensor] = _Backlog()
+            self._await_share(sensor)
+        backlog.weight += sum(compute_report_weight(len(report.batches)) for _, report in reports)
+        backlog.is_suspect |= _has_suspect_batch(reports)
+        _lower_sequences(backlog.first_sequences, first_sequences)
+        return backlog
+
+    def _write_backlog(self, sensor: int, reports: list[AdmittedReport]) -> None:
+        backlog, encoded = self._backlogs[sensor], msgspec.Raw(msgspec.msgpack.encode(reports))
+        row = _DeferredRow(
+            backlog.weight, backlog.first_sequences, encoded, backlog.is_suspect, sensor in self.large_sensors
+        )
+        self._host.store.put(DEFERRED_TABLE, sensor, msgspec.msgpack.encode(row))
+        if backlog.timer is None:
+            self._on_due(sensor, backlog.is_suspect)
+
+    def _merge_reports(self, sensor: int, held: bytes, reports: list[AdmittedReport]) -> int | None:
         """Return the number of facts that this has handled, or None if it has failed, and changed nothing."""
-        now_s, value = self._host.clock.get_time_s(), None
+        result = None
         with self._host.row_errors.isolate_sensor("reports", sensor):
             try:
                 record = Record(held)
@@ -177,38 +269,35 @@ class RecordTable(ReplicatedTable):
                 record_damage(self._host, self.name, sensor)
                 self.delete_row(sensor)
                 held, record = b"", Record()
-            decoded = [(admitted, report or admitted.decode_report()) for admitted, report in reports]
-            for admitted, report in decoded:
-                if not record.add_admitted_report(admitted, report):
-                    self._host.counters["rejected_report"] += 1
-            latest, latest_report = decoded[-1]
-            if record.has_conflict(latest_report, latest.token_s):
-                self.on_conflict(sensor, latest_report.journal_id)
-            value = record.encode()
-        if value is None:
-            self._repaid_times_s[sensor] = now_s + RETRY_DELAY_S
+            result = merge_reports(record, reports)
+        if result is None:
+            self._repaid_times_s[sensor] = self._host.clock.get_time_s() + RETRY_DELAY_S
             return None
-        fact_count = BASE_FACT_COUNT + count_facts(value)
-        if value != held or fact_count > MAX_SMALL_FACT_COUNT:
-            start_s = max(now_s, self._repaid_times_s.get(sensor, 0.0))
+        return self._store_record(sensor, held, result)
+
+    def _store_record(self, sensor: int, held: bytes, result: MergeResult) -> int:
+        """Return the number of facts that the merge has handled."""
+        fact_count = BASE_FACT_COUNT + count_facts(result.record)
+        if result.record != held or fact_count > MAX_SMALL_FACT_COUNT:
+            start_s = max(self._host.clock.get_time_s(), self._repaid_times_s.get(sensor, 0.0))
             self._repaid_times_s[sensor] = start_s + fact_count * SECONDS_PER_FACT / SENSOR_SHARE
-        self.replace_row(sensor, held, value)
-        has_suspect_batch = any(is_suspect(batch) for _, report in decoded for batch in report.batches)
-        new_weight = sum(
-            compute_report_weight(len(report.batches))
-            for admitted, report in decoded
-            if admitted.arrival_s - admitted.forwarded.received_s < MAX_NEW_AGE_S
-        )
-        self.on_reports(sensor, MergedReports(has_suspect_batch, new_weight))
+        if result.rejected_count:
+            self._host.counters["rejected_report"] += result.rejected_count
+        if result.conflicting_journal:
+            self.on_conflict(sensor, result.conflicting_journal)
+        self.replace_row(sensor, held, result.record)
         return fact_count
 
     def _merge_backlog(self, sensor: int) -> int:
         """Return the number of facts that this has handled. A failed backlog is due again later."""
         held, deferred = self.get_row(sensor), self._read_deferred_reports(sensor)
-        fact_count = self._merge_reports(sensor, held, [(item, None) for item in deferred]) if deferred else 0
+        has_suspect_batch = sensor in self._backlogs and self._backlogs[sensor].is_suspect
+        fact_count = self._merge_reports(sensor, held, deferred) if deferred else 0
         if fact_count is not None:
             self._delete_deferred_reports(sensor)
+            self.on_reports(sensor, MergedReports(has_suspect_batch, 0))
         elif sensor in self._backlogs:
+            self._backlogs[sensor].has_failed = True
             self._await_share(sensor)
         return fact_count or 0
 
@@ -233,7 +322,10 @@ class RecordTable(ReplicatedTable):
         if backlog.timer is not None:
             backlog.timer.cancel()
         delay_s = self._repaid_times_s.get(sensor, 0.0) - self._host.clock.get_time_s()
-        backlog.timer = self._host.background.call_later(delay_s, mark_due) if delay_s > 0 else None
+        is_due = delay_s <= 0 or (
+            delay_s < BURST_S and not backlog.has_failed and sensor not in self.large_sensors
+        )
+        backlog.timer = None if is_due else self._host.background.call_later(delay_s, mark_due)
 
     def _delete_deferred_reports(self, sensor: int) -> None:
         self._host.store.delete(DEFERRED_TABLE, sensor, sensor + 1)
@@ -260,11 +352,28 @@ class RecordTable(ReplicatedTable):
         for start, stop in pairwise([*starts, MAX_KEY]):
             for sensor, value in scan_intact_rows(self._host.store, DEFERRED_TABLE, start, stop)[0]:
                 row = _decode_row(value)
-                self._backlogs[sensor] = _Backlog(row.weight, row.gateways, row.is_suspect)
+                self._backlogs[sensor] = _Backlog(row.weight, row.first_sequences, row.is_suspect)
+                if row.is_large:
+                    self.large_sensors.add(sensor)
 
     def _set_digest(self, key: int, value: bytes) -> None:
+        previous = int(self._digests[key]) if self.has_row(key) else 0
         super()._set_digest(key, value)
-        if count_facts(value) > MAX_SMALL_FACT_COUNT:
-            self.large_sensors.add(key)
-        else:
-            self.large_sensors.discard(key)
+        if previous:
+            if (missing_count := len(self._digests) - len(self._ancestors)) > 0:
+                self._ancestors = np.pad(self._ancestors, ((0, missing_count), (0, 0)))
+            self._ancestors[key] = [previous, *self._ancestors[key, :-1].tolist()] if value else 0
+        self._classify_record(key, value)
+
+
+def _has_suspect_batch(reports: _Reports) -> bool:
+    return any(is_suspect(batch) for _, report in reports for batch in report.batches)
+
+
+def _decode_reports(reports: list[AdmittedReport]) -> _Reports:
+    return [(admitted, admitted.decode_report()) for admitted in reports]
+
+
+def _lower_sequences(sequences: dict[int, int], others: dict[int, int]) -> None:
+    for gateway, sequence in others.items():
+        sequences[gateway] = min(sequence, sequences.get(gateway, sequence))

@@ -84,18 +84,35 @@ class ReplicatedTable:
             self.delete_row(key)
             return b""
 
+    def list_exported_keys(self) -> NDArray[np.intp]:
+        return self.list_keys()
+
     def export_row(self, key: int) -> bytes:
         """Return the row for a backup."""
         return self.get_row(key)
+
+    def import_row(self, key: int, value: bytes) -> None:
+        """Merge the result of `export_row`."""
+        self.merge_foreign_row(key, value)
 
     def merge_row(self, key: int, value: bytes) -> None:
         held = self.get_row(key)
         self.replace_row(key, held, self._merge(held, value) if held and held != value else value)
 
-    def merge_foreign_row(self, key: int, value: bytes) -> None:
-        """Merge a peer's or a backup's row. A failure is reported, and does not stop the copy."""
+    def is_ancestor(self, key: int, digest: int) -> bool:
+        """Whether merging the row with `digest` is known to leave the held one unchanged."""
+        return False
+
+    def merge_foreign_row(self, key: int, value: bytes, ancestor: int | None = None) -> None:
+        """Merge another node's row. A failure is reported, and does not stop the copy.
+
+        `value` includes the row with the digest `ancestor`, and replaces that one without being decoded.
+        """
         with self._host.row_errors.isolate_sensor(f"copy of {self.name}", key * self._sensors_per_key):
-            self.merge_row(key, value)
+            if self.has_row(key) and int(self._digests[key]) == ancestor:
+                self.replace_row(key, b"", value)
+            else:
+                self.merge_row(key, value)
 
     def replace_row(self, key: int, held: bytes, value: bytes) -> None:
         """`value` is the result of a merge with the `held` row."""

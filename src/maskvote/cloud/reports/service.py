@@ -56,6 +56,7 @@ class ReportService:
         tables = self.records, self.migrated, self.contacts.table, self.devices.table
         self.tables = {table.name: table for table in tables}
         self._uploads = UploadReader(host, state, self.clock, admission, self.contacts, self.devices)
+        self.replays = self._uploads.replays
         self._anti_entropy = AntiEntropy(host, self.tables)
         self.catch_up = CatchUp(host, state, credentials.index, self._anti_entropy, self._uploads)
         self.records.add_listener(self._request_deleted_record)
@@ -96,6 +97,10 @@ class ReportService:
     def prioritize_labelled_sensors(self, get_entries: Callable[[], NDArray[np.uint32]]) -> None:
         """`get_entries()` has the log entry of each sensor's latest label, or 0."""
         self._uploads.get_label_entries = get_entries
+
+    def throttle_copies(self, is_throttled: Callable[[str], bool]) -> None:
+        """While `is_throttled(table)`, the peers' rows of that table are pulled slowly, except in a pass."""
+        self._anti_entropy.is_throttled = is_throttled
 
     def call_when_loaded(self, callback: Callback) -> None:
         if self.is_loaded:

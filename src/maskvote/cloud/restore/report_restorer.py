@@ -154,7 +154,7 @@ class ReportRestorer:
         for key, row in page.rows.items():
             cost = MERGE_COST if table.has_row(key) else 1
             if key < table.get_key_count(sensor_count):
-                table.merge_foreign_row(key, row)
+                table.import_row(key, row)
             yield cost
 
     def _clear_pending_hash(self) -> None:

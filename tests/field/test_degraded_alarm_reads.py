@@ -1,0 +1,53 @@
+"""Alarms are listed while cloud nodes are missing, or are copying the others' reports."""
+
+import pytest
+
+from maskvote.cloud.api.field_reads import FieldReader
+from maskvote.cloud.field.alarm_history import EVENT_TABLE
+from maskvote.cloud.rounds.proposer import NotLeaderError
+from maskvote.gateway import report_queue
+from tests.field.alarm_harness import AlarmCluster
+from tests.reports import test_catch_up as catch_up
+
+
+def test_a_lone_cloud_node_lists_a_leak_after_a_full_report_queue(monkeypatch):
+    monkeypatch.setattr(report_queue, "MAX_SENSOR_REPORT_COUNT", 4)  # in place of 512
+    cluster = AlarmCluster()
+    for cloud in cluster.clouds[1:]:
+        cloud.kill()
+    for day in range(-6, -2):
+        cluster.report_nights(0, "Q", day)
+    cluster.report_nights(0, "LLL")
+    cluster.scheduler.run_for(10)
+    assert cluster.list_history(cloud=0) == ["1 leak"]
+
+
+def test_a_restarted_node_answers_alarm_reads_during_a_long_copy(monkeypatch):
+    """The node has a complete earlier copy, so it could answer with `is_current` false."""
+    cluster = catch_up.create_cluster()
+    cloud = cluster.clouds[2]
+    cloud.kill()
+    catch_up.add_cloud_report(cluster, 0, 1)
+    cluster.wait_for_numbers([0, 1])
+    catch_up.start_endless_copy(cluster, monkeypatch, cloud, cloud.disk.take_snapshot())
+    cluster.scheduler.run_for(12)
+    FieldReader(cloud.node).require_synchronization()
+
+
+@pytest.mark.parametrize("has_events", [False, True])
+def test_a_copying_node_lists_alarms_only_with_a_current_peers_events(monkeypatch, has_events):
+    cluster = AlarmCluster()
+    cloud = cluster.clouds[2]
+    cloud.kill()
+    cluster.report_nights(0, "LLL")
+    cloud.boot()
+    catch_up.block_rows(monkeypatch, cloud, [EVENT_TABLE] * has_events)
+    cluster.scheduler.run_for(5)
+    reader = FieldReader(cloud.node)
+    assert not reader.take_snapshot().is_current and not cloud.node.reports.is_synchronized
+    if has_events:
+        reader.require_synchronization()
+        assert cluster.list_history(cloud=2) == ["1 leak"]
+    else:
+        with pytest.raises(NotLeaderError):
+            reader.require_synchronization()
