@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from maskvote.cloud.api import event_reads, queries
 from maskvote.cloud.commands import label_import
@@ -12,10 +13,17 @@ from maskvote.cloud.field import update_scheduler
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.rounds.pauses import _was_round_resumed
 from maskvote.cloud.state import command_index, commands, part_chunks
-from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.operators import ROOT_OPERATOR
 from maskvote.consensus import reader
+from maskvote.protocol.entries import (
+    CommandRecord,
+    EntryRecord,
+    decode_record,
+    encode_record,
+    is_routine_record,
+)
 from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.votes import Outcome, UncountedVote
 from tests.dispatch.dispatch_harness import DispatchCluster
 from tests.field.alarm_harness import AlarmCluster
 
@@ -88,35 +96,37 @@ def test_archived_commands_apply_once_and_stay_in_the_audit_trail(monkeypatch):
     assert command_index.find_command_index(state, next(iter(indexes))[:-1]) is None
 
 
-def test_a_repeated_scan_of_the_log_reads_no_routine_command_again(monkeypatch):
-    cluster = DispatchCluster()
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_no_scan_of_the_log_reads_a_routine_command(is_restarted, monkeypatch):
+    cluster, actions = DispatchCluster(), []
     cluster.report_nights(0, "LLL")
     for index in range(8):
         cluster.run_action(commands.AssignAlarms, "0-1", assignee=f"crew {index}")
-    state, actions = cluster.state, []
+    if is_restarted:
+        cluster.clouds[0].kill()
+        cluster.clouds[0].boot()
+    state = cluster.clouds[0].node.state
+    get_intact_record = state.log.get_intact_record
 
-    def read_views():
+    def record_read(index):
+        command = decode_record(data := get_intact_record(index)).command
+        actions.append(command and command.action)
+        return data
+
+    def scan_log():
         votes = asyncio.run(queries.trace_votes(state, state.sensor_names[0], 99))
-        return votes, asyncio.run(queries.list_versions(state, 99))
+        return votes, asyncio.run(queries.list_versions(state, 99)), _was_round_resumed(state)
 
-    def get_record(index):
-        record = ClusterState.get_record(state, index)
-        actions.append(record.command and record.command.action)
-        return record
-
-    expected = read_views()
-    monkeypatch.setattr(state, "get_record", get_record)
-    assert read_views() == expected and actions and "assign_alarms" not in actions
+    monkeypatch.setattr(state.log, "get_intact_record", record_read)
+    views = scan_log()
+    assert actions and "assign_alarms" not in actions
+    state.log._storage.routine_indexes.clear()
+    assert scan_log() == views and "assign_alarms" in actions
 
 
-def test_a_boot_searches_only_the_recent_entries_for_a_resume_command(monkeypatch):
-    cluster, indexes = DispatchCluster(), []
-    cluster.report_nights(0, "LLL")
-    log = cluster.leader.log
-    log.retained_entry_count = 4
-    for index in range(20):
-        cluster.run_action(commands.AssignAlarms, "0-1", assignee=f"crew {index}")
-    get_record = log.get_intact_record
-    monkeypatch.setattr(log, "get_intact_record", lambda index: indexes.append(index) or get_record(index))
-    assert not _was_round_resumed(cluster.state)
-    assert 0 < len(indexes) < 10
+def test_a_routine_command_with_an_uncounted_vote_is_not_skipped():
+    record = EntryRecord(1.0, 2, command=CommandRecord("1", "admin", "close_alarms", {}))
+    assert is_routine_record(encode_record(record))
+    assert not is_routine_record(
+        encode_record(replace(record, uncounted=(UncountedVote(1, 0, Outcome.LATE),)))
+    )

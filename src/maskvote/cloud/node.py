@@ -44,7 +44,7 @@ from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.attestations import CloudKeyAttestations
 from maskvote.protocol.config import CloudConfig
-from maskvote.protocol.entries import decode_record
+from maskvote.protocol.entries import decode_record, is_routine_record
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import Accept, WitnessAccepted
 from maskvote.protocol.registry import CloudDirectory, NodeRecord
@@ -106,6 +106,7 @@ class CloudNode:
             upgrade_parts,
             self._must_keep_record,
             archive_versions,
+            is_routine_record,
         )
         self._peers: dict[str, Identity] = {}
         self._gateway_identities: dict[Identity, None] = {}  # of all sessions since the boot, until refused

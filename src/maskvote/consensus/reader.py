@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
+from itertools import filterfalse
 from typing import Self
 
 import msgspec
@@ -83,6 +84,12 @@ class LogReader:
     def list_indexes(self) -> Sequence[int]:
         """Return the ascending indexes of the committed entries that the log retains."""
         return self._snapshot.indexes
+
+    def iterate_significant_indexes(self) -> Iterator[int]:
+        """Yield `list_indexes` in descending order, without the storage's routine entries."""
+        routine, damaged = self._storage.routine_indexes, self._storage.damaged_indexes
+        routine = routine - damaged if damaged else routine  # The disk may have a fork's entry there.
+        return filterfalse(routine.__contains__, reversed(self.list_indexes()))
 
     def get_record(self, index: int) -> bytes | None:
         """Return a committed record, or None if compaction or a restore dropped it. May raise

@@ -47,6 +47,7 @@ class Replica(LogReader):
         upgrade_parts: PartUpgrade = keep_parts,
         is_permanent: Callable[[bytes], bool] = lambda record: True,
         archive_records: RecordArchiver = lambda parts, records: {},
+        is_routine: Callable[[bytes], bool] = lambda record: False,
     ) -> None:
         self._host = host
         self._node_index = node_index
@@ -58,7 +59,7 @@ class Replica(LogReader):
         self._peers = {
             get_cloud_name(index): index for index in range(CLOUD_NODE_COUNT) if index != node_index
         }
-        storage = LogStorage(host, *read_genesis(anchor, genesis))
+        storage = LogStorage(host, *read_genesis(anchor, genesis), is_routine)
         super().__init__(storage, upgrade_parts, is_permanent, archive_records)
         self._witnesses = WitnessSet(*read_membership(self._storage.committed, self._storage.parts))
         self._election = Election(node_index, self._tick_interval_s)

@@ -4,7 +4,7 @@ Every row is verified when it is read. A damaged row counts as absent, which the
 old disk, and the node then copies it from a peer.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -72,17 +72,25 @@ class LogStorage:
     `parts` has every part of `committed` and of `accepted`. `links` are the intact entries on the disk, and
     `damaged_indexes` those of `snapshot` that it lacks. If the last committed entry or one of its parts was
     damaged at the start, the node runs from the genesis, and `incomplete_index` is that entry's index.
+    `routine_indexes` are the entries whose record `is_routine` accepted at its last load or write.
     """
 
-    def __init__(self, host: Host, genesis: Entry, genesis_parts: Mapping[bytes, bytes]) -> None:
+    def __init__(
+        self,
+        host: Host,
+        genesis: Entry,
+        genesis_parts: Mapping[bytes, bytes],
+        is_routine: Callable[[bytes], bool] = lambda record: False,
+    ) -> None:
         self._host, self._store, self._genesis = host, host.store, genesis
         for table in LOG_TABLES:
             migrate_table(self._store, table)
         self.parts = {compute_hash(data): data for _, data in scan_intact_rows(self._store, PART_TABLE)[0]}
         self.links: dict[int, Link] = {}
+        self._is_routine, self.routine_indexes = is_routine, set[int]()
         for index, row in scan_intact_rows(self._store, ENTRY_TABLE)[0]:
             if (entry := _verify_entry(_decode_row(row, Entry), index)) is not None:
-                self.links[index] = get_link(entry)
+                self._add_link(entry)
             else:
                 self._store.delete(ENTRY_TABLE, index, index + 1)
                 host.record_event("entry_damaged", index=index)
@@ -207,7 +215,14 @@ class LogStorage:
 
     def _write_entry(self, entry: Entry) -> None:
         self._store.put(ENTRY_TABLE, entry.index, _encode(entry))
+        self._add_link(entry)
+
+    def _add_link(self, entry: Entry) -> None:
         self.links[entry.index] = get_link(entry)
+        if self._is_routine(entry.record):
+            self.routine_indexes.add(entry.index)
+        else:
+            self.routine_indexes.discard(entry.index)
 
     def repair_row(self, table: str, key: int) -> None:
         """Rewrite a damaged row from memory. An older entry is deleted instead, and awaits a peer's copy."""

@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Callable
+from typing import Literal
 
 import msgspec
 
@@ -149,6 +150,32 @@ def decode_record(data: bytes) -> EntryRecord:
     if version and msgspec.msgpack.decode(data, type=_FirstFormatRecord).version.is_released:
         return msgspec.structs.replace(record, release=Release(version.number, version.publication))
     return record
+
+
+class _RoutineCommand(msgspec.Struct):
+    action: Literal[
+        "acknowledge_alarms",
+        "assign_alarms",
+        "close_alarms",
+        "reopen_alarms",
+        "import_labels",
+        "update_sensors",
+    ]
+
+
+class _RoutineRecord(msgspec.Struct, forbid_unknown_fields=True):
+    time_s: float
+    version_number: int
+    command: _RoutineCommand
+    format: int = 1
+
+
+def is_routine_record(data: bytes) -> bool:
+    """Return whether it has only a command of the kinds that accumulate for years and concern no version."""
+    try:
+        return msgspec.msgpack.decode(data, type=_RoutineRecord).format <= RECORD_FORMAT
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return False
 
 
 def _compress_bitmap(bitmap: bytes) -> bytes:

@@ -15,7 +15,6 @@ from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.rounds.releaser import APPROVAL_NOTE, STAGED_NOTE
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.command_index import find_command_index, iterate_commands
-from maskvote.cloud.state.routine_entries import classify_record, iterate_unskipped_indexes
 from maskvote.cloud.state.version_archive import iterate_archived_versions
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips
@@ -58,10 +57,9 @@ async def read_record(state: ClusterState, index: int) -> EntryRecord | None:
 
 
 async def scan_records(state: ClusterState) -> AsyncIterator[EntryRecord]:
-    """Yield the committed records, newest first. It may omit those that have only a routine command."""
-    async for index in iterate_in_slices(iterate_unskipped_indexes(state)):
+    """Yield the committed records, newest first. It omits those that have only a routine command."""
+    async for index in iterate_in_slices(state.log.iterate_significant_indexes()):
         if (record := await read_record(state, index)) is not None:
-            classify_record(state, index, record)
             yield record
 
 
@@ -282,13 +280,12 @@ async def trace_votes(
     outcomes: dict[int, str] = {}
     # An uncounted vote is recorded with or after its round, so any later entry that is gone may have held it.
     default_outcome, indexes = "none", state.log.list_indexes()
-    async for entry_index in iterate_in_slices(iterate_unskipped_indexes(state)):
+    async for entry_index in iterate_in_slices(state.log.iterate_significant_indexes()):
         record = await read_record(state, entry_index)
         if record is None or len(indexes) - bisect(indexes, entry_index) < indexes[-1] - entry_index:
             default_outcome = "unknown"
         if record is None:
             continue
-        classify_record(state, entry_index, record)
         for vote in record.uncounted:
             # "lost" says only that one gateway lacks the vote, whether before or after its holder's report.
             if vote.sensor_index == index and outcomes.get(vote.round_number) != "late":

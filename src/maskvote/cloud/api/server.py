@@ -21,7 +21,6 @@ from maskvote.cloud.api.openapi import Schema, build_description
 from maskvote.cloud.api.paging import PAGE_PARAMETERS, Page, build_page_headers
 from maskvote.cloud.api.parameters import check_parameters
 from maskvote.cloud.api.preparation import CommandPreparer
-from maskvote.cloud.api.queries import scan_records
 from maskvote.cloud.api.reads import Reader, ReleasePendingError
 from maskvote.cloud.api.routes import Handler, Route, ignore_operator
 from maskvote.cloud.api.status import build_status
@@ -180,8 +179,6 @@ async def _build_indexes(node: CloudNode, reader: Reader) -> None:
     with suppress(Exception):  # It must not end the node. The first read repeats it, and logs the error.
         await asyncio.to_thread(build_site_tree, get_sites(node.state))
         await reader.events.update_stream()
-        async for _ in scan_records(node.state):  # Later scans skip the routine commands.
-            pass
 
 
 async def _index_in_background(node: CloudNode, reader: Reader, _: web.Application) -> AsyncIterator[None]:

@@ -75,6 +75,7 @@ def find_alarm_labels(
     """
     cutoffs_s = np.full(int(sensors.max(initial=0)) + 2, MAX_TIME_S, np.uint32)  # The last is for all higher.
     np.minimum.at(cutoffs_s, sensors, starts_s.astype(np.uint32))
+    labels = labels.compress(labels["end_s"] > cutoffs_s.min())  # It is far cheaper than the next test.
     rows = resolve_labels(labels[labels["end_s"] > cutoffs_s.take(labels["sensor"], mode="clip")])
     rows, values = rows[rows["start_s"] <= now_s], np.zeros(len(sensors), np.uint8)
     for value in (LabelValue.NO_LEAK, LabelValue.LEAK):

@@ -1,7 +1,6 @@
 """When the last pause ended. A round is not overdue for the time in which it was paused."""
 
 import math
-from itertools import takewhile
 
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.entries import decode_record
@@ -9,10 +8,7 @@ from maskvote.runtime.host import Host
 
 
 def _was_round_resumed(state: ClusterState) -> bool:
-    """Years of commands can share one version, so it reads only those that compaction has not examined."""
-    log = state.log
-    indexes = takewhile(lambda index: index >= log.compaction_index, reversed(log.list_indexes()))
-    for data in filter(None, map(log.get_intact_record, indexes)):
+    for data in filter(None, map(state.log.get_intact_record, state.log.iterate_significant_indexes())):
         record = decode_record(data)
         if record.version_number != state.version.number:
             break
