@@ -161,12 +161,15 @@ def test_no_read_decodes_the_past_alarms_of_other_sensors():
         append_event(events, AlarmEvent(False, logged_s=time_s, state=state))
     for sensor in range(SENSOR_COUNT):
         snapshot = set_events(snapshot, sensor, events)
+    closures = [Action(sensor << SENSOR_SHIFT | 1, 1, status=Status.CLOSED) for sensor in range(SENSOR_COUNT)]
+    snapshot = replace(snapshot, actions=ActionTable().append_actions(closures))
     stream = EventStream(snapshot, snapshot.field.districts)
     append_event(events, AlarmEvent(False, logged_s=99, state=AlarmState.LEAK))
     snapshot = set_events(snapshot, 5, events)
     field = replace(snapshot.field, encoded_events=RecordingEvents(snapshot.field.encoded_events))
     snapshot = replace(snapshot, field=field)
     assert len(AlarmList(snapshot).select_ranks(AlarmFilter())) == 1
+    assert len(AlarmList(snapshot, 0, True, 5).select_ranks(AlarmFilter(statuses=tuple(Status)))) == 2
     queries.evaluate_release(field)
     assert EventStream(snapshot, field.districts, stream).list_sensor_events(5, 0)[-1].time_s == 99
     assert read_sensors == {5}

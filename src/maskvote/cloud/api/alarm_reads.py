@@ -48,7 +48,7 @@ class AlarmReader:
         radius_m = parse_group_radius_m(request)
 
         def build_page() -> Page[views.Alarms]:
-            alarms = AlarmList(snapshot, radius_m, selection.has_closed_alarms)
+            alarms = AlarmList(snapshot, radius_m, selection.has_closed_alarms, selection.sensor)
             ranks = alarms.select_ranks(selection)
             rows, next_cursor = page.select_first_rows(ranks)
             return Page(alarms.build_view(ranks[rows]), next_cursor)
