@@ -2,21 +2,27 @@
 
 import asyncio
 import threading
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
-from maskvote.cloud.api import preparation, writes
+from maskvote.cloud.api import preparation, streaming, writes
+from maskvote.cloud.api.alarm_reads import AlarmReader
 from maskvote.cloud.api.streaming import BATCH_ITEM_COUNT, encode_json_pieces
 from maskvote.cloud.api.views import SensorTable
 from maskvote.cloud.commands.fleet import find_sensors
+from maskvote.cloud.dispatch.alarm_list import AlarmFilter, AlarmList
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.state import assignment_cache, commands
 from maskvote.cloud.state.precomputation import precompute_result
 from maskvote.consensus import proposer
 from maskvote.errors import InputError
+from maskvote.field.nights import AlarmState
 from tests.cloud.cluster_harness import Cluster
+from tests.cloud.dashboard.large_fleet import create_snapshot
 from tests.provisioning.running_cluster import RunningCluster
 from tests.simulation.deterministic.scenarios import commit_rounds
 
@@ -125,3 +131,24 @@ def test_command_waits_for_the_closing_round_of_a_large_fleet(
     monkeypatch.setattr(asyncio, "sleep", sleep := AsyncMock())
     asyncio.run(writes.wait_past_deadline(node))
     assert sleep.await_count == expected_poll_count
+
+
+def test_a_long_alarm_list_is_sent_before_all_its_rows_are_built(monkeypatch):
+    monkeypatch.setattr(streaming, "MAX_BUFFERED_SIZE_BYTES", 1000)
+    snapshot, row_counts, build_rows = create_snapshot(), [], AlarmList._build_rows
+    snapshot.latest_silences["state"] = AlarmState.SILENT
+    alarms = AlarmList(DispatchSnapshot(snapshot))
+    expected = msgspec.json.encode(alarms.build_view(alarms.select_ranks(AlarmFilter())))
+    monkeypatch.setattr(
+        AlarmList, "_build_rows", lambda self, ranks: row_counts.append(len(ranks)) or build_rows(self, ranks)
+    )
+
+    async def read_reply():
+        field = SimpleNamespace(wait_for_alarms=AsyncMock(return_value=DispatchSnapshot(snapshot)))
+        page = await AlarmReader(Mock(), field).stream_alarms(SimpleNamespace(query={}))
+        response, writer = await streaming.create_json_response(page.body), AsyncMock()
+        assert 0 < sum(row_counts) < len(snapshot.districts) / 4
+        await response.body.write(writer)
+        return b"".join(call.args[0] for call in writer.write.call_args_list)
+
+    assert asyncio.run(read_reply()) == expected

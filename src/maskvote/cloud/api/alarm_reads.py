@@ -8,6 +8,7 @@ from typing import TypeVar
 
 import numpy as np
 from aiohttp import web
+from msgspec.structs import replace
 
 from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.api.filters import parse_district
@@ -42,7 +43,11 @@ class AlarmReader:
         self._history: HistoryIndex | None = None
         self._history_lock = threading.Lock()
 
-    async def get_alarms(self, request: web.Request) -> Page[views.Alarms]:
+    async def stream_alarms(self, request: web.Request) -> Page[views.Alarms]:
+        return await self.get_alarms(request, is_streamed=True)
+
+    async def get_alarms(self, request: web.Request, is_streamed: bool = False) -> Page[views.Alarms]:
+        """With `is_streamed`, the view's `alarms` is an iterator, which builds the rows as they are sent."""
         snapshot = await self._field.wait_for_alarms(request)
         page, selection = parse_page_request(request), await self._parse_filter(request)
         radius_m = parse_group_radius_m(request)
@@ -51,7 +56,11 @@ class AlarmReader:
             alarms = AlarmList(snapshot, radius_m, selection.has_closed_alarms, selection.sensor)
             ranks = alarms.select_ranks(selection)
             rows, next_cursor = page.select_first_rows(ranks)
-            return Page(alarms.build_view(ranks[rows]), next_cursor)
+            if not is_streamed:
+                return Page(alarms.build_view(ranks[rows]), next_cursor)
+            return Page(
+                replace(alarms.build_view(ranks[:0]), alarms=alarms.iterate_rows(ranks[rows])), next_cursor
+            )
 
         return await asyncio.to_thread(build_page)
 

@@ -97,7 +97,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/registry", reader.get_registry),
         read("/v1/configuration", reader.get_configuration),
         read("/v1/shared-clips", reader.get_shared_clips),
-        read("/v1/alarms", reader.alarms.get_alarms, *ALARM_PARAMETERS, needs_catch_up=False),
+        read("/v1/alarms", reader.alarms.stream_alarms, *ALARM_PARAMETERS, needs_catch_up=False),
         read("/v1/alarms.geojson", reader.alarms.get_geojson, *ALARM_PARAMETERS, needs_catch_up=False),
         read("/v1/alarm-events", reader.alarms.get_history, *HISTORY_PARAMETERS, needs_catch_up=False),
         read("/v1/events", events.get_events, *EVENT_PARAMETERS, needs_catch_up=False),

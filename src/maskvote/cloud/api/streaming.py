@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator, Iterable, Iterator
-from itertools import islice
+from itertools import chain, islice
 from typing import TypeVar
 
 import msgspec
@@ -11,7 +11,10 @@ from aiohttp import web
 
 # Each yield may wait for a slice of other work, so a task yields by elapsed time and not by item count.
 SLICE_DURATION_S = 0.005
-BATCH_ITEM_COUNT, WRITE_SIZE_BYTES = 4096, 2**20
+BATCH_ITEM_COUNT, WRITE_SIZE_BYTES = 1024, 2**20
+# A larger reply is sent while it is built, since a client gives up on a node that stays silent.
+MAX_BUFFERED_SIZE_BYTES = 16 * 2**20
+_FIELD_MARKER = b"\0"  # JSON has it only as an escape sequence.
 
 ItemT = TypeVar("ItemT")
 
@@ -35,15 +38,17 @@ def encode_json_pieces(value: object) -> Iterator[bytes]:
             separator = b","
         yield b"]"
     elif isinstance(value, msgspec.Struct):
-        encoded = {}
-        for name, field in msgspec.structs.asdict(value).items():
-            if isinstance(field, list) and len(field) > BATCH_ITEM_COUNT:
-                array = bytearray()
-                for piece in encode_json_pieces(field):
-                    array += piece
-                    yield b""
-                encoded[name] = msgspec.Raw(array)
-        yield msgspec.json.encode(msgspec.structs.replace(value, **encoded) if encoded else value)
+        large = {
+            name: field
+            for name, field in msgspec.structs.asdict(value).items()
+            if isinstance(field, Iterator) or (isinstance(field, list) and len(field) > BATCH_ITEM_COUNT)
+        }
+        marked = msgspec.structs.replace(value, **dict.fromkeys(large, msgspec.Raw(_FIELD_MARKER)))
+        *prefixes, suffix = msgspec.json.encode(marked).split(_FIELD_MARKER)
+        for prefix, field in zip(prefixes, large.values(), strict=True):
+            yield prefix
+            yield from encode_json_pieces(field)
+        yield suffix
     else:
         yield msgspec.json.encode(value)
 
@@ -63,5 +68,9 @@ def create_streamed_response(
 
 
 async def create_json_response(value: object) -> web.Response:
-    pieces = [piece async for piece in iterate_in_slices(encode_json_pieces(value))]
-    return create_streamed_response(pieces, sum(map(len, pieces)), "application/json")
+    remaining, pieces, size_bytes = encode_json_pieces(value), [], 0
+    async for piece in iterate_in_slices(remaining):
+        pieces.append(piece)
+        if (size_bytes := size_bytes + len(piece)) > MAX_BUFFERED_SIZE_BYTES:
+            return create_streamed_response(chain(pieces, remaining), None, "application/json")
+    return create_streamed_response(pieces, size_bytes, "application/json")
