@@ -152,7 +152,9 @@ class ModelCluster(DispatchCluster):
 
     def restore_current_backup(self):
         self.end_fault()
-        backup, pages = self.take_backup(), list(export_pages(self.leader.reports)[1])
+        self.restore_backup(self.take_backup(), list(export_pages(self.leader.reports)[1]))
+
+    def restore_backup(self, backup, pages):
         for cloud in self.clouds:
             cloud.restore_disk({})
         restart_machines(*self.clouds)

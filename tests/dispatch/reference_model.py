@@ -29,6 +29,7 @@ class Night:
     first_clip_h: int
     last_clip_h: int
     release: int = 0
+    previous: "Night | None" = None  # before the last rescoring
 
 
 class LabelRange(NamedTuple):
@@ -109,7 +110,10 @@ class SensorModel:
     def rescore_nights(self, scores, release):
         """A new release scores the last nights."""
         for index, score in enumerate(scores, len(self.nights) - len(scores)):
-            self.nights[index] = replace(self.nights[index], score=score, is_uncertain=False, release=release)
+            night = self.nights[index]
+            self.nights[index] = replace(
+                night, score=score, is_uncertain=False, release=release, previous=night
+            )
         self.contact_h = self.now_h
         self._evaluate_nights(next(_ticks))
 
@@ -201,6 +205,12 @@ class SensorModel:
         quiet_run = next((run for run in runs if all(map(self._is_below_threshold, run))), [])
         is_new = latest.number > self.event_night.number or is_rescored
         can_end = len(quiet_run) >= 2 and is_new and self.rollout_threshold is None
+        if next((night.previous for night in self.nights if night.number > latest.number), None):
+            # New scores that came after a later night end no alarm unless the earlier ones do.
+            earlier = [night.previous or night for night in nights[-2:]]
+            can_end &= all(map(self._is_below_threshold, earlier)) and (
+                state != "leak" or earlier[-1].score <= 0
+            )
         if state != "leak" and leak_run:
             self._raise_alarm("leak", leak_run[0], latest, tick)
         elif state == "clear" and len(suspect_run) >= 3:

@@ -1,6 +1,8 @@
 """No cloud node evaluates a night again that precedes one that another has evaluated."""
 
+import re
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -15,6 +17,9 @@ from maskvote.cloud.field.alarm_checkpoints import (
     AlarmCheckpoints,
 )
 from maskvote.cloud.field.alarm_events import AlarmEvent
+from maskvote.cloud.field.monitor import FleetMonitor
+from maskvote.cloud.field.update_scheduler import UpdateScheduler
+from maskvote.cloud.reports.backup_pages import export_pages
 from maskvote.field.night_calendar import DAY_S
 from maskvote.protocol.log_messages import Accept, Entries
 from maskvote.runtime.store import find_damaged_rows
@@ -67,6 +72,39 @@ def test_a_restore_ends_no_alarm(cluster, is_upgraded):
         cluster.wait_until_settled()
     cluster.restore_current_backup()
     assert_histories(cluster, ["1 leak"])
+
+
+@pytest.mark.parametrize("has_rollout", [False, True])
+@pytest.mark.parametrize(
+    ("letters", "new_letters", "expected"),
+    [
+        ("LLL", "QQL", ["1 leak"]),
+        ("LLLQL", "LQQQL", ["1 leak"]),
+        ("QQLLL", "QQLLL", ["1 leak", "1 clear", "2 leak"]),
+    ],
+)
+def test_a_restore_of_an_earlier_backup_ends_only_the_alarms_that_had_ended(
+    cluster, has_rollout, letters, new_letters, expected
+):
+    """The gateways replay the later nights together with a later release's scores of them."""
+    backup = cluster.take_backup(), list(export_pages(cluster.leader.reports)[1])
+    for day, letter in enumerate(letters, 1):
+        cluster.add_night(day, letter)
+    cluster.deploy_release()
+    cluster.rescore_nights(0, new_letters)
+    assert_histories(cluster, expected)
+    with patch.object(FleetMonitor, "_sweep_sensors"), patch.object(UpdateScheduler, "schedule_step"):
+        cluster.restore_backup(*backup)
+        cluster.scheduler.run_for(20)
+        if has_rollout:
+            cluster.start_rollout()
+    cluster.restart_servers()
+    cluster.wait_until_settled()
+    cluster.set_threshold(0)
+    cluster.wait_until_settled()
+    assert len(cluster.read_nights(0, 0)) == 3 + len(letters)
+    for cloud in range(3):
+        assert [re.sub(r"r\w+ ", " ", event) for event in cluster.list_history(cloud=cloud)] == expected
 
 
 def test_a_damaged_row_is_repaired(cluster):

@@ -1,0 +1,24 @@
+# A restore of an earlier backup ended an open leak alarm
+
+**Found by** an independent test of restores and upgrades.
+
+**Symptom.** A new release had scored a leak's last three nights as quiet, quiet and loud, so its alarm stayed open. After a restore from a backup that preceded those nights, or from one of 0.4.0, the alarm ended.
+
+**Cause.** The backup's checkpoint precedes the replayed nights, and a record has each batch's highest release. So the nights were evaluated with scores that had come only after later nights.
+A node that is behind a backlog could do the same.
+
+| Option | Result |
+|---|---|
+| A rescored night ends no alarm unless it is the latest | A replay would merge an alarm that had truly ended with the next one, which then has the first one's closure |
+| Evaluate each night with its earlier scores | After a rollout, the new threshold would meet the old release's scale, and raise false alarms |
+| Apply a rule only to a restore's replay | A restore starts a rollout, whose end evaluates those nights again |
+| **If the next night is rescored too, an end also needs the earlier scores** | The record already has them, for the stages |
+
+**Fix.** `is_end_retroactive`. It also applies at the end of a rollout, so the reference model has that rule too.
+
+**Cost.** An end before the latest night decodes the sensor's record once more.
+
+**Limits.** A record keeps one earlier score, so two later releases that both call those nights quiet still end the alarm in a replay. A replay can also start an alarm by the later scores.
+The restored log does not know whether a discarded release was only staged, so its scores of the latest two nights can end an alarm until the sensor has rescored them.
+
+**Test.** `test_a_restore_of_an_earlier_backup_ends_only_the_alarms_that_had_ended`.
