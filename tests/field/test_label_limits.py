@@ -1,7 +1,11 @@
 """The limits on label ranges, and long label histories on their way from the log to a sensor."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from maskvote.cli import labels as labels_cli
 from maskvote.cloud.commands import label_import
@@ -10,6 +14,7 @@ from maskvote.cloud.field import queries
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.operators import Operator
 from maskvote.errors import InputError
+from maskvote.field import labels
 from maskvote.field.labels import resolve_labels
 from maskvote.protocol.field_messages import LABEL_ROW, MAX_SENSOR_LABEL_COUNT
 from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
@@ -105,3 +110,33 @@ def test_compaction_that_would_overfill_an_entry_waits_for_the_next_import(monke
     withdrawal = label_import.resolve_rows(build_rows((0, 0, 999, 0)), held, ["a", "b"])
     assert withdrawal.kept is None and len(withdrawal.changes) == 19
     assert len(import_rows(np.concatenate([held, withdrawal.changes]), build_rows((1, 1, 5, 1)))) == 4
+
+
+def test_an_import_resolves_each_stored_row_once_even_near_the_limit(monkeypatch):
+    held, sizes, list_bounds = (
+        np.concatenate([build_separate_ranges(100, sensor) for sensor in (0, 1)]),
+        [],
+        labels._list_bounds,
+    )
+    monkeypatch.setattr(label_import, "MAX_LABEL_COUNT", 201)
+    monkeypatch.setattr(label_import, "COMPACTION_INTERVAL_ROWS", 201)
+    monkeypatch.setattr(labels, "_list_bounds", lambda rows: sizes.append(len(rows)) or list_bounds(rows))
+    assert len(import_rows(held, build_rows((0, 5000, 5001, 2)))) == 201
+    assert sum(sizes) < 210
+
+
+@given(
+    st.lists(st.tuples(st.integers(0, 1), st.integers(0, 20), st.integers(1, 6), st.integers(0, 2))),
+    st.integers(1, 4),
+)
+def test_an_import_counts_the_ranges_in_force_exactly(items, count):
+    rows = build_rows(
+        *((sensor, start_s, start_s + length_s, value) for sensor, start_s, length_s, value in items)
+    )
+    held, added, expected = rows[:-count], rows[-count:], resolve_labels(rows)
+    with patch.object(labels, "BLOCK_ROW_COUNT", 3):
+        with patch.object(label_import, "MAX_LABEL_COUNT", len(expected)):
+            assert resolve_labels(import_rows(held, added)).tolist() == expected.tolist()
+        if len(expected) > len(resolve_labels(held)):
+            with patch.object(label_import, "MAX_LABEL_COUNT", len(expected) - 1), pytest.raises(InputError):
+                import_rows(held, added)

@@ -201,7 +201,7 @@ def test_the_expiry_of_batches_and_their_weekly_tokens_changes_no_label_and_no_c
 
 
 def test_counted_ranges_are_the_listed_ones_with_their_latest_overlapping_entry(monkeypatch):
-    monkeypatch.setattr(label_ranges, "BLOCK_ROW_COUNT", 7)
+    monkeypatch.setattr("maskvote.field.labels.BLOCK_ROW_COUNT", 7)
     generator = np.random.default_rng(0)
     for row_count in [*range(60)] * 3:
         rows = np.zeros(row_count, LABEL_ROW)

@@ -26,7 +26,9 @@ def test_resolution_agrees_with_applying_the_rows_in_order(held, added):
     rows, changes = np.concatenate([held, added]), labels.find_label_changes(held, added)
     expected = paint_rows(rows)
     assert np.array_equal(labels.get_label_values(rows, *np.indices(expected.shape)), expected)
-    assert np.array_equal(labels.compute_strata(rows, SENSOR_COUNT), expected.max(axis=1))
+    assert np.array_equal(
+        labels.compute_strata(labels.resolve_labels(rows), SENSOR_COUNT), expected.max(axis=1)
+    )
     assert np.array_equal(paint_rows(np.concatenate([held, changes])), expected)
     assert (changes["end_s"] - changes["start_s"]).sum() == (expected != paint_rows(held)).sum()
     assert not len(labels.find_label_changes(np.concatenate([held, changes]), added))

@@ -3,10 +3,14 @@
 A position is sensor << 32 | time, which puts the ranges of all sensors on one axis.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.protocol.field_messages import LABEL_ROW, MAX_TIME_S, NIGHT_LENGTH_S, LabelValue, Rows
+
+BLOCK_ROW_COUNT = 2**16  # A block's arrays fit the processor's cache.
 
 Positions = NDArray[np.int64]
 
@@ -63,17 +67,32 @@ def find_label_changes(held: Rows, added: Rows) -> Rows:
 
 def resolve_labels(rows: Rows) -> Rows:
     """Return the ranges that have a label in the end."""
-    return find_label_changes(rows[:0], rows)
+    if len(rows) <= BLOCK_ROW_COUNT:
+        return find_label_changes(rows[:0], rows)
+    blocks = [find_label_changes(rows[:0], block).view(np.uint8) for block in iterate_sensor_blocks(rows)]
+    return np.concatenate(blocks).view(LABEL_ROW)
 
 
-def compact_labels(rows: Rows) -> Rows:
+def iterate_sensor_blocks(rows: Rows) -> Iterator[Rows]:
+    """Yield about BLOCK_ROW_COUNT rows at a time, by ascending sensor. A block has all its sensors' rows."""
+    order, stops, start = np.argsort(rows["sensor"], kind="stable"), np.bincount(rows["sensor"]).cumsum(), 0
+    while start < len(rows):
+        stop = int(stops[np.searchsorted(stops, min(start + BLOCK_ROW_COUNT, len(rows)))])
+        yield rows.take(order[start:stop])
+        start = stop
+
+
+def compact_labels(rows: Rows, resolved: Rows | None = None) -> Rows:
     """Replace the rows of each sensor for which that is shorter by a withdrawal of all, and its resolved
     rows.
 
     They get its latest entry, so they have the same effect after any of its earlier rows.
+    `resolved` is `resolve_labels(rows)`, if the caller has that.
     """
-    resolved, counts = resolve_labels(rows), np.bincount(rows["sensor"])
+    resolved, counts = resolve_labels(rows) if resolved is None else resolved, np.bincount(rows["sensor"])
     is_shorter = 1 + np.bincount(resolved["sensor"], minlength=len(counts)) < counts
+    if not is_shorter.any():
+        return rows
     withdrawals, entries = np.zeros(is_shorter.sum(), LABEL_ROW), np.zeros(len(counts), np.uint32)
     withdrawals["sensor"], withdrawals["end_s"] = np.flatnonzero(is_shorter), MAX_TIME_S
     np.maximum.at(entries, rows["sensor"], rows["entry"])
@@ -83,12 +102,11 @@ def compact_labels(rows: Rows) -> Rows:
     return np.asarray(compacted[np.lexsort((compacted["sensor"], compacted["entry"]))])
 
 
-def compute_strata(rows: Rows, sensor_count: int) -> NDArray[np.uint8]:
-    """Return each sensor's highest LabelValue."""
-    bounds, strata = _list_bounds(rows), np.zeros(sensor_count, np.uint8)
-    values = _resolve_values(rows, bounds)
+def compute_strata(ranges: Rows, sensor_count: int) -> NDArray[np.uint8]:
+    """Return each sensor's highest LabelValue. `ranges` are the labels in force."""
+    strata = np.zeros(sensor_count, np.uint8)
     for value in (LabelValue.NO_LEAK, LabelValue.LEAK):
-        strata[bounds[values == value] >> 32] = value
+        strata[ranges["sensor"][ranges["value"] == value]] = value
     return strata
 
 

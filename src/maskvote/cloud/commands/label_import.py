@@ -109,56 +109,60 @@ def resolve_import(state: ClusterState, rows: Rows, names: list[str]) -> Resolve
 
 def resolve_closure_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
     """`held` has only the rows of the sensors of `rows`. MAX_LABEL_COUNT refuses no crew's outcome."""
-    changes, is_named, combined = _find_changes(rows, held, len(names))
-    _count_ranges(combined, names)
-    return ResolvedImport(changes, is_named, compute_strata(combined, len(names)), None)
-
-
-def _find_changes(rows: Rows, held: Rows, sensor_count: int) -> tuple[Rows, NDArray[np.bool_], Rows]:
-    """Return the rows to store, which sensors `rows` name, and all rows of those sensors afterwards."""
-    is_named = np.zeros(sensor_count, np.bool_)
-    is_named[rows["sensor"]] = True
-    earlier = held[is_named[held["sensor"]]]
-    changes = find_label_changes(earlier, rows[np.argsort(rows["sensor"], kind="stable")])
-    return changes, is_named, np.concatenate([earlier, changes])
+    return _apply_rows(rows, resolve_labels(held), names)[0]
 
 
 def resolve_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
     """With a large `held` it takes seconds, so it must not run on the event loop."""
-    (changes, is_named, combined), kept = _find_changes(rows, held, len(names)), None
-    _validate_total_count(held, is_named, _count_ranges(combined, names))
+    is_replaced = (np.bincount(rows["sensor"], minlength=len(names)) > 0)[held["sensor"]]
+    ranges = resolve_labels(held.compress(is_replaced))
+    resolved, added_count = _apply_rows(rows, ranges, names)
+    if not len(changes := resolved.changes):
+        return resolved
+    row_counts = sum(np.bincount(table["sensor"], minlength=len(names)) for table in (held, changes))
     is_compaction_due = len(held) % COMPACTION_INTERVAL_ROWS + len(changes) >= COMPACTION_INTERVAL_ROWS
     is_over_limit = (
-        np.bincount(combined["sensor"], minlength=1).max() > MAX_SENSOR_LABEL_COUNT
+        np.max(row_counts * resolved.is_named) > MAX_SENSOR_LABEL_COUNT
         or len(held) + len(changes) > MAX_LABEL_COUNT
     )
+    # A row adds at most 2 ranges, since it can split an earlier one.
+    max_count = len(ranges) + added_count + 2 * np.count_nonzero(~is_replaced)
+    if not (is_compaction_due or is_over_limit or (added_count > 0 and max_count > MAX_LABEL_COUNT)):
+        return resolved
+    ranges = _join_rows(ranges, resolve_labels(held.compress(~is_replaced)))
+    if added_count > 0 and len(ranges) + added_count > MAX_LABEL_COUNT:
+        raise InputError(
+            f"{added_count} more label ranges would exceed the limit of {MAX_LABEL_COUNT}; withdraw old ones"
+        )
     min_freed_count = 0 if is_over_limit else MIN_COMPACTION_GAIN * len(held)
-    compacted = compact_labels(held) if len(changes) and (is_compaction_due or is_over_limit) else held
+    compacted = compact_labels(held, ranges) if is_compaction_due or is_over_limit else held
     if len(held) - len(compacted) > min_freed_count and len(compacted) + len(changes) <= MAX_ENTRY_ROW_COUNT:
-        kept = compacted
-    return ResolvedImport(changes, is_named, compute_strata(combined, len(names)), kept)
+        return resolved._replace(kept=compacted)
+    return resolved
 
 
-def _count_ranges(combined: Rows, names: list[str]) -> int:
-    """Count the ranges in force, to which the limits apply, and refuse a sensor with too many."""
-    counts = np.bincount(resolve_labels(combined)["sensor"], minlength=1)
-    if counts.max() > MAX_SENSOR_LABEL_COUNT:
+def _apply_rows(rows: Rows, ranges: Rows, names: list[str]) -> tuple[ResolvedImport, int]:
+    """`ranges` are the labels in force of the sensors of `rows`. Also return by how many they grow."""
+    starts_s, ends_s = np.full(len(names), MAX_TIME_S, np.uint32), np.zeros(len(names), np.uint32)
+    np.minimum.at(starts_s, rows["sensor"], rows["start_s"])
+    np.maximum.at(ends_s, rows["sensor"], rows["end_s"])
+    # Only a range that overlaps or adjoins the time of its sensor's `rows` can change.
+    is_near = (ranges["end_s"] >= starts_s[ranges["sensor"]]) & (
+        ranges["start_s"] <= ends_s[ranges["sensor"]]
+    )
+    near = ranges.compress(is_near)
+    changes = find_label_changes(near, rows.take(np.argsort(rows["sensor"], kind="stable")))
+    result = _join_rows(ranges.compress(~is_near), resolve_labels(_join_rows(near, changes)))
+    if (counts := np.bincount(result["sensor"], minlength=1)).max() > MAX_SENSOR_LABEL_COUNT:
         raise InputError(
             f"sensor {names[counts.argmax()]!r} would have {counts.max()} label ranges, "
             f"expected at most {MAX_SENSOR_LABEL_COUNT}; use longer ranges, or withdraw old ones"
         )
-    return int(counts.sum())
+    return ResolvedImport(changes, ends_s > 0, compute_strata(result, len(names)), None), len(result) - len(
+        ranges
+    )
 
 
-def _validate_total_count(held: Rows, is_named: NDArray[np.bool_], total_count: int) -> None:
-    """`total_count` is the number of the named sensors' ranges after the import."""
-    is_replaced = is_named[held["sensor"]]
-    # A row adds at most 2 ranges, since it can split an earlier one.
-    if total_count + 2 * np.count_nonzero(~is_replaced) <= MAX_LABEL_COUNT:
-        return
-    if (added_count := total_count - len(resolve_labels(held[is_replaced]))) <= 0:
-        return
-    if total_count + len(resolve_labels(held[~is_replaced])) > MAX_LABEL_COUNT:
-        raise InputError(
-            f"{added_count} more label ranges would exceed the limit of {MAX_LABEL_COUNT}; withdraw old ones"
-        )
+def _join_rows(first: Rows, second: Rows) -> Rows:
+    """NumPy would copy the rows field by field."""
+    return np.concatenate([first.view(np.uint8), second.view(np.uint8)]).view(LABEL_ROW)

@@ -5,10 +5,9 @@ import threading
 import numpy as np
 
 from maskvote.cloud.state.part_chunks import are_rows_extended
-from maskvote.field.labels import get_label_values
+from maskvote.field.labels import get_label_values, iterate_sensor_blocks
 from maskvote.protocol.field_messages import LABEL_ROW, Rows
 
-BLOCK_ROW_COUNT = 2**16
 RANGE_ROW = np.dtype([("sensor", "<u4"), ("entry", "<u4")])
 # With 1 + the row's index as `value`, get_label_values returns which row is in force, or 0.
 _NUMBERED_ROW = np.dtype([("sensor", "<u4"), ("start_s", "<u4"), ("end_s", "<u4"), ("value", "<u4")])
@@ -39,13 +38,7 @@ class LabelRangeCache:
 
 def compute_label_ranges(labels: Rows) -> Rows:
     """Return a RANGE_ROW for each row of `resolve_labels(labels)`, with the latest entry that overlaps it."""
-    order, stops = np.argsort(labels["sensor"], kind="stable"), np.bincount(labels["sensor"]).cumsum()
-    blocks, start = [np.zeros(0, RANGE_ROW)], 0
-    while start < len(labels):
-        stop = int(stops[np.searchsorted(stops, min(start + BLOCK_ROW_COUNT, len(labels)))])
-        blocks.append(_resolve_block(labels.take(order[start:stop])))
-        start = stop
-    return np.concatenate(blocks)
+    return np.concatenate([np.zeros(0, RANGE_ROW), *map(_resolve_block, iterate_sensor_blocks(labels))])
 
 
 def _resolve_block(rows: Rows) -> Rows:
