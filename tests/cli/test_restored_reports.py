@@ -11,7 +11,7 @@ import pytest
 
 from maskvote.cloud.api import page_uploads, restore_client
 from maskvote.cloud.api.backup import BACKUP_FORMAT
-from maskvote.cloud.api.client import Request
+from maskvote.cloud.api.client import Request, UnavailableError
 from maskvote.cloud.api.recovery_client import RestoreOptions, run_recovery
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.backup_pages import Page, decode_page
@@ -148,3 +148,15 @@ def test_backup_names_a_gateway_that_has_not_replayed(cluster, tmp_path, capsys)
     cluster.wait_for_nodes()
     cluster.run("backup", tmp_path / "complete")
     assert "Warning" not in capsys.readouterr().err
+
+
+def test_a_lone_node_takes_no_pages_from_an_administrator(cluster):
+    cluster.kill_nodes("cloud-1", "cloud-2")
+    address = wait_until(cluster.client.select_node, "cloud-0")
+    wait_until(lambda: cluster.client.get_node_status(address).health == "stalled", "a stalled log")
+    page = msgspec.msgpack.encode(Page(RECORD_TABLE, {0: encode_record()}))
+    request = Request("POST", "/v1/recovery-pages", body=msgspec.msgpack.encode([page]))
+    with pytest.raises(UnavailableError):
+        cluster.client.send_to_node(address, request, 10)
+    progress = cluster.client.send_to_node(address, Request("GET", "/v1/recovery-progress"), 10)
+    assert msgspec.json.decode(progress)["staged_page_count"] == 0

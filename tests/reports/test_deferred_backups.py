@@ -11,7 +11,7 @@ from maskvote.cloud.reports.record_store import DEFERRED_TABLE
 from maskvote.cloud.reports.records import Record
 from maskvote.errors import StalledError
 from tests.reports import test_shares
-from tests.reports.report_harness import create_report, restart_machines
+from tests.reports.report_harness import ReportCluster, create_report, restart_machines
 from tests.reports.test_replays import wait_for_barrier
 from tests.reports.test_restored_reports import RestoredCluster, validate_page
 
@@ -108,3 +108,13 @@ def test_a_report_that_only_a_peer_has_and_cannot_merge_is_backed_up_and_restore
     cluster.wait_for_restore()
     failing_merge.undo()
     cluster.wait_for_numbers([0, 7] if sensor == 0 else [7], sensor, timeout_s=30)
+
+
+def test_a_backup_has_a_first_report_that_its_own_node_cannot_merge(failing_merge):
+    cluster = ReportCluster()
+    cluster.submit_report(create_report(7))
+    cluster.scheduler.run_for(2)
+    pages = list(map(decode_page, export_pages(cluster.leader.reports)[1]))
+    failing_merge.undo()
+    (row,) = (page.rows[0] for page in pages if page.table == RECORD_TABLE)
+    assert [stored.number for stored in Record(row).list_journals()[0].batches] == [7]

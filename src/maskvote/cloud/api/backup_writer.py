@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api.backup import MAX_UNREAD_GATEWAY_COUNT, UNREAD_GATEWAYS_HEADER, Backup, encode_backup
-from maskvote.cloud.api.barrier import READ_BARRIER_TIMEOUT_S
+from maskvote.cloud.api.barrier import READ_BARRIER_TIMEOUT_S, ReportsPendingError
 from maskvote.cloud.api.streaming import create_streamed_response, iterate_in_slices
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.reports.backup_pages import export_pages
@@ -15,10 +15,6 @@ from maskvote.protocol.keys import get_gateway_name
 
 POLL_INTERVAL_S = 0.01
 RETRY_INTERVAL_S = 30.0  # within which a client repeats its request, after it has tried the other nodes
-
-
-class ReportsPendingError(NotLeaderError):
-    """This node is pulling the reports that the request needs, so the client's timeout should restart."""
 
 
 class BackupWriter:

@@ -8,6 +8,10 @@ READ_BARRIER_TIMEOUT_S, OPTIONAL_BARRIER_TIMEOUT_S = 5.0, 1.5
 QUORUM_CHECK_INTERVAL_S = 0.1
 
 
+class ReportsPendingError(NotLeaderError):
+    """This node works on the reports that the request needs, so the client's timeout should restart."""
+
+
 async def pass_read_barrier(node: CloudNode, timeout_s: float = READ_BARRIER_TIMEOUT_S) -> bool:
     """Return False without a quorum; early if the node knows that, so that the client tries another."""
     outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()

@@ -10,7 +10,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from maskvote.cloud.api.authorization import authorize_request
-from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier
+from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, ReportsPendingError, pass_read_barrier
 from maskvote.cloud.api.filters import parse_district
 from maskvote.cloud.api.paging import MAX_CURSOR, Page, parse_page_request
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
@@ -18,6 +18,7 @@ from maskvote.cloud.dispatch.alarm_list import AlarmList
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.field import queries, views
 from maskvote.cloud.field.alarm_history import EVENT_TABLE
+from maskvote.cloud.field.command_lag import CommandLag
 from maskvote.cloud.field.snapshot import FieldSnapshot
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.node import CloudNode, NotLeaderError
@@ -26,6 +27,8 @@ from maskvote.errors import InputError
 GAUGE_LIFETIME_S = 10.0
 COPYING_REASON = "this cloud node is still copying the other nodes' reports"
 DERIVATION_TIMEOUT_S, DERIVATION_POLL_INTERVAL_S = 0.25, 0.005
+# A read waits this long for a command's derivation. Background work can be suspended for most of it.
+COMMAND_TIMEOUT_S = 1.5
 
 DistrictViewT = TypeVar("DistrictViewT", views.Evaluation, views.LabelProgress)
 
@@ -44,7 +47,12 @@ class FieldReader:
         return self._node.dispatch.take_snapshot(self.take_snapshot(is_current))
 
     async def get_evaluation(self, request: web.Request) -> Page[views.Evaluation]:
-        view = await asyncio.to_thread(queries.evaluate_release, await self._wait_for_snapshot())
+        monitor = self._node.field.monitor
+        await self._wait_for_commands(monitor.label_lag, monitor.alarm_lag)
+        snapshot = await self._wait_for_snapshot()
+        if monitor.label_lag.has_sensors():
+            raise ReportsPendingError("this cloud node is still evaluating the latest labels or release")
+        view = await asyncio.to_thread(queries.evaluate_release, snapshot)
         return self._select_districts(request, view)
 
     async def get_label_progress(self, request: web.Request) -> Page[views.LabelProgress]:
@@ -92,8 +100,16 @@ class FieldReader:
             raise NotLeaderError(COPYING_REASON)
         return self.take_snapshot()
 
+    async def _wait_for_commands(self, *lags: CommandLag) -> None:
+        clock = self._node.host.clock
+        deadline_s = clock.get_time_s() + COMMAND_TIMEOUT_S
+        while self._node.reports.is_synchronized and clock.get_time_s() < deadline_s:
+            if not any(lag.has_sensors() for lag in lags):
+                return
+            await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
+
     async def _wait_for_derivation(self) -> None:
-        """Let the derivation finish, unless it has a backlog, so that a read shows the preceding command."""
+        """Let the derivation finish, unless it has a backlog, so that a read shows the latest reports."""
         node, monitor = self._node, self._node.field.monitor
         deadline_s = node.host.clock.get_time_s() + DERIVATION_TIMEOUT_S
         while node.host.clock.get_time_s() < deadline_s and not (
@@ -114,7 +130,7 @@ class FieldReader:
         self._gauges = gauges | {"new_leaks": alarms.count_new_leaks()}
 
     async def authorize_alarm_read(self, request: web.Request) -> bool:
-        """Return whether the request has passed a read barrier, and this node's reports are current.
+        """Return whether the request has passed a read barrier, and this node's alarms are current.
 
         Reports need no consensus, so a node without a quorum answers too, if it has caught up since its boot.
         """
@@ -122,4 +138,6 @@ class FieldReader:
         if not self._node.log.is_caught_up:
             raise NotLeaderError("this cloud node has not caught up with the log since its start")
         await authorize_request(self._node, request, "read-only", is_current)
-        return is_current and self._node.reports.is_current
+        lag = self._node.field.monitor.alarm_lag
+        await self._wait_for_commands(lag)
+        return is_current and self._node.reports.is_current and not lag.has_sensors()

@@ -12,7 +12,7 @@ from maskvote.cloud.api.backup_reader import BackupReader
 from maskvote.cloud.api.restore_client import is_batch_full
 from maskvote.cloud.api.streaming import WRITE_SIZE_BYTES, iterate_in_slices
 from maskvote.cloud.api.writes import require_content_length
-from maskvote.cloud.node import CloudNode
+from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.backup_pages import (
     Page,
@@ -21,6 +21,7 @@ from maskvote.cloud.reports.backup_pages import (
     validate_records,
     validate_rows,
 )
+from maskvote.cloud.state.operators import ROOT_OPERATOR
 from maskvote.errors import StalledError
 from maskvote.runtime.process_pool import count_usable_cores
 from maskvote.runtime.worker import ProcessWorker, WorkerError
@@ -40,7 +41,13 @@ class PageReceiver:
         node = self._node
         if pages and node.report_restorer.accepts_pages(previous_hash):
             await self._validate_pages(pages)
-        await authorize_request(node, request, "administrator", False)  # The body may follow hours later.
+        operator = await authorize_request(
+            node, request, "administrator", False
+        )  # The body may be hours late.
+        if pages and operator != ROOT_OPERATOR and not node.reports.catch_up.get_peer_states():
+            raise NotLeaderError(
+                "a lone cloud node may lack this credential's revocation, and takes no pages"
+            )
         node.report_restorer.stage_pages(previous_hash, pages)
         node.host.flush()
 

@@ -12,8 +12,8 @@ from aiohttp import web
 from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.alarm_reads import ALARM_PARAMETERS, FILTER_PARAMETERS, HISTORY_PARAMETERS
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
-from maskvote.cloud.api.backup_writer import BackupWriter, ReportsPendingError
-from maskvote.cloud.api.barrier import require_read_barrier
+from maskvote.cloud.api.backup_writer import BackupWriter
+from maskvote.cloud.api.barrier import ReportsPendingError, require_read_barrier
 from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
 from maskvote.cloud.api.event_reads import EVENT_PARAMETERS, SENSOR_PARAMETERS
 from maskvote.cloud.api.lists import ListReader

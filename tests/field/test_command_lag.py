@@ -1,0 +1,55 @@
+"""P11: an answer that is called current reflects every acknowledged command."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from maskvote.cloud.api import field_reads
+from maskvote.cloud.api.barrier import ReportsPendingError
+from maskvote.cloud.field import update_scheduler
+from maskvote.cloud.state import commands
+from tests.field.alarm_harness import AlarmCluster
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    """Sensor 0 has a leak. From then on, each step of the derivation comes 20 s late."""
+    cluster = AlarmCluster()
+    cluster.deploy_release()
+    cluster.report_nights(0, "LLL")
+    cluster.scheduler.run_for(1)
+    monkeypatch.setattr(update_scheduler, "STEP_DELAY_S", 20)
+    monkeypatch.setattr(field_reads, "COMMAND_TIMEOUT_S", 0)
+    monkeypatch.setattr(field_reads, "DERIVATION_TIMEOUT_S", 0)
+    return cluster
+
+
+def read_evaluation(cluster):
+    return asyncio.run(field_reads.FieldReader(cluster.leader).get_evaluation(SimpleNamespace(query={}))).body
+
+
+def test_alarms_are_not_current_until_a_revocation_or_reinstatement_is_derived(cluster):
+    for command, leak_count in ((commands.RevokeSensors, 0), (commands.ReinstateSensors, 1)):
+        cluster.run_command(command([cluster.sensors[0].name]), is_immediate=True)
+        assert not cluster.list_alarms().is_current
+        cluster.scheduler.run_for(45)
+        alarms = cluster.list_alarms()
+        assert alarms.is_current and alarms.leak_count == leak_count
+
+
+def test_an_evaluation_waits_for_an_import(cluster):
+    cluster.import_labels((0, -9, 0, 2))
+    assert cluster.list_alarms().is_current
+    with pytest.raises(ReportsPendingError):
+        read_evaluation(cluster)
+    cluster.scheduler.run_for(25)
+    assert read_evaluation(cluster).fleet == cluster.evaluate_fleet()
+
+
+def test_neither_reports_nor_a_sensor_that_cannot_be_derived_block_a_read(cluster, monkeypatch):
+    monkeypatch.setattr(cluster.leader.field.deriver, "update_sensor", lambda *_: 1 / 0)
+    cluster.import_labels((0, -9, 0, 2))
+    cluster.scheduler.run_for(25)
+    cluster.report_nights(1, "LLL")
+    assert cluster.list_alarms().is_current and read_evaluation(cluster).fleet.clip_count == 0
