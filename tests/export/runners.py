@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from maskvote.export.files import export_model
 from maskvote.model.features import FEATURE_COUNT
 from maskvote.model.views import VIEW_COUNTS
+from tests.toolchains import require_toolchain
 
 STRICT_FLAGS = ["-std=c99", "-pedantic", "-Wall", "-Wextra", "-Wshadow", "-Wdouble-promotion", "-Werror"]
 COMPILER = next(filter(None, map(shutil.which, ("cc", "gcc", "clang"))), None)
@@ -20,10 +21,19 @@ STATE_SIZE_BYTES = 1 << 19  # more than a maskvote_clip or a maskvote_vote
 
 
 def compile_sources(sources, output_path, *flags):
-    if COMPILER is None:
-        pytest.skip("no C compiler is installed")
+    require_toolchain(COMPILER, "a C compiler")
     subprocess.run([COMPILER, *STRICT_FLAGS, "-O2", *flags, *sources, "-lm", "-o", output_path], check=True)
     return output_path
+
+
+def can_run_sanitizers(directory, *flags):
+    """Return whether the toolchain and the kernel support the sanitizers that `flags` enable."""
+    (source := directory / "probe.c").write_text("int main(void) { return 0; }\n")
+    try:
+        subprocess.run([compile_sources([source], directory / "probe", *flags)], check=True)
+    except subprocess.CalledProcessError:
+        return False
+    return True
 
 
 def run_example(program, directory, sample_rate_hz, clips):

@@ -1,5 +1,4 @@
 import ctypes
-import subprocess
 
 import msgspec
 import numpy as np
@@ -155,12 +154,9 @@ def test_c_reproduces_the_inference_vectors_under_sanitizers(firmware, tmp_path)
         key = ctypes.c_uint64(int(case["key"], 16))
         words = [firmware.library.maskvote_generate_word(key, ctypes.c_uint64(index)) for index in range(4)]
         assert [f"{word:016x}" for word in words] == case["words"]
-    (tmp_path / "empty.c").write_text("int main(void) { return 0; }\n")
     flags = ["-O0", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
-    try:
-        subprocess.run([compile_sources([tmp_path / "empty.c"], tmp_path / "empty", *flags)], check=True)
-    except subprocess.CalledProcessError:
-        flags = []  # the toolchain or the kernel does not support the sanitizers
+    if not runners.can_run_sanitizers(tmp_path, *flags):
+        flags = []  # With CI=true, test_sanitizers.py then fails.
     program = compile_sources(firmware.directory.glob("c/*.c"), tmp_path / "example", *flags)
     for clip in vectors["clips"]:
         samples = np.frombuffer(bytes.fromhex(clip["samples_int16_little_endian"]), "<i2")

@@ -1,6 +1,5 @@
 """The exported C on an emulated Cortex-M; run with -s to print its flash and RAM."""
 
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -16,6 +15,7 @@ from maskvote.training.local_training import compute_expected_vote
 from maskvote.training.vote import encode_vote
 from tests.export.runners import fix_whitening
 from tests.recordings.clip_files import create_model, generate_samples
+from tests.toolchains import cortex_m_toolchain  # noqa: F401
 
 FLASH_LIMIT_BYTES = 256_000
 RAM_LIMITS_BYTES = {(2, 8000): 50_000, (2, 48000): 270_000, (1, 48000): 64_000}  # by specification and rate
@@ -27,10 +27,7 @@ PROCESSORS = {
 }
 LINKER_FLAGS = "-Wl,--gc-sections,-e,handle_reset,-u,vectors,--section-start=.vectors=0,-Tdata=0x20000000"
 
-pytestmark = pytest.mark.skipif(
-    not (shutil.which("arm-none-eabi-gcc") and shutil.which("qemu-system-arm")),
-    reason="needs gcc-arm-none-eabi, libnewlib-arm-none-eabi and qemu-system-arm",
-)
+pytestmark = pytest.mark.usefixtures("cortex_m_toolchain")
 
 
 def run_probe(model, directory, processor, definition):

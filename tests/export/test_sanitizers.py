@@ -8,8 +8,9 @@ import pytest
 from maskvote.export.files import export_model
 from maskvote.export.vote_vectors import build_training_vectors
 from maskvote.model.settings import TINY_NETWORK
-from tests.export.runners import OK, SILENT, compile_sources
+from tests.export.runners import OK, SILENT, can_run_sanitizers, compile_sources
 from tests.recordings.clip_files import create_model
+from tests.toolchains import require_toolchain
 
 SANITIZER_FLAGS = (
     "-O1",
@@ -88,11 +89,7 @@ def encode_array(array):
     "network", [TINY_NETWORK, {"width": 32}, {"mask_bits_per_weight": 3, "feature_version": 1}], ids=str
 )
 def test_degenerate_clips_give_a_vote_without_undefined_behavior(network, tmp_path):
-    (probe := tmp_path / "probe.c").write_text("int main(void) { return 0; }\n")
-    try:
-        subprocess.run(compile_sources([probe], tmp_path / "probe", *SANITIZER_FLAGS), check=True)
-    except subprocess.CalledProcessError:
-        pytest.skip("the sanitizers do not run on this machine")
+    require_toolchain(can_run_sanitizers(tmp_path, *SANITIZER_FLAGS), "sanitizers that run on this machine")
     export_model(model := create_model(**network), tmp_path, ["c"])
     (tmp_path / "c/example.c").write_text(PROGRAM)
     program = compile_sources(tmp_path.glob("c/*.c"), tmp_path / "program", *SANITIZER_FLAGS)

@@ -1,17 +1,16 @@
 """Builds the C sensor with CMake. Builds are incremental, and stay in build/firmware between test runs."""
 
 import hashlib
-import shutil
 import subprocess
 import sys
 from functools import cache
 from pathlib import Path
 
 import msgspec
-import pytest
 from filelock import FileLock
 
 from maskvote.export.c_source import generate_c_sources
+from tests.toolchains import require_programs
 
 TEST_DIRECTORY = Path(__file__).parent
 CACHE_DIRECTORY = TEST_DIRECTORY.parents[1] / "build" / "firmware"
@@ -47,8 +46,7 @@ def synchronize_sources(directory, sources):
 @cache
 def build_target(model, target, variant="host"):
     """Return the path of `target` of this directory's CMakeLists.txt, for the export of `model`."""
-    if not (shutil.which("cmake") and shutil.which("cc")):
-        pytest.skip("needs cmake and a C compiler")
+    require_programs("cmake", "cc")
     model_hash = hashlib.sha256(msgspec.msgpack.encode(model)).hexdigest()[:12]
     directory = CACHE_DIRECTORY / f"{variant}-{model_hash}"
     source_directory, build_directory = directory / "source", directory / "build"

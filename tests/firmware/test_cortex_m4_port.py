@@ -1,6 +1,5 @@
 """The whole sensor on an emulated Cortex-M4; run with -s to print its sizes and instruction counts."""
 
-import shutil
 import socket
 import struct
 import subprocess
@@ -15,13 +14,11 @@ from tests.firmware.builds import build_target
 from tests.firmware.layers import encode_version, generate_pcm16, start_layers
 from tests.firmware.test_broadcast_wakes import schedule_release
 from tests.firmware.test_broadcasts import ListeningLayers
+from tests.toolchains import cortex_m_toolchain  # noqa: F401
 
 FLASH_LIMIT_BYTES, RAM_LIMIT_BYTES, CLIP_COUNT = 224_000, 96_000, 6
 
-pytestmark = pytest.mark.skipif(
-    not (shutil.which("arm-none-eabi-gcc") and shutil.which("qemu-system-arm")),
-    reason="needs gcc-arm-none-eabi, libnewlib-arm-none-eabi and qemu-system-arm",
-)
+pytestmark = pytest.mark.usefixtures("cortex_m_toolchain")
 
 
 class SimulatedPeripherals(Peripherals):
