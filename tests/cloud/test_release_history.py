@@ -67,6 +67,15 @@ def test_each_candidate_is_listed_with_its_status_and_approver(gate):  # noqa: F
         get_details(cluster, 1)
 
 
+def test_an_unapproved_release_does_not_show_a_later_candidates_note(gate):  # noqa: F811
+    cluster, gate.approval_reason = Cluster(), "too few clips"
+    number = finish_schedule(cluster)
+    gate.note = "trusted accuracy fell"
+    retrain_model(cluster)
+    row = get_details(cluster, number).release
+    assert row.status == "unapproved" and "maskvote approve" in row.note and gate.note not in row.note
+
+
 def test_rollback_past_the_gate_keeps_its_finding_and_a_restore_keeps_the_history(gate):  # noqa: F811
     cluster, gate.note = Cluster(), "trusted accuracy fell"
     number = finish_schedule(cluster)

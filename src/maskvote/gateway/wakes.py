@@ -27,7 +27,7 @@ from typing import NamedTuple
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.rollout import RolloutSlots
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.protocol.cohorts import FIRST_VOTE_PERIODS, UNLIMITED_RADIO
+from maskvote.protocol.cohorts import BACKOFF_FACTOR, FIRST_VOTE_PERIODS, UNLIMITED_RADIO
 from maskvote.protocol.next_cohort import KEY_LIFETIME_S
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import Participation
@@ -39,8 +39,6 @@ WAKE_WINDOW_START, WAKE_WINDOW_LENGTH = 0.1, 0.6
 # Sensors cannot hear each other, so a poll in that window would often destroy a vote (journal/radio-plan.md).
 POLL_WINDOW_START, POLL_WINDOW_LENGTH = -0.2, 0.26
 MIN_OVERDUE_SLEEP = 0.125
-# A sensor that waits for a pause to end, or for an overdue release, sleeps this fraction of its wait so far.
-BACKOFF_FACTOR = 0.125
 # A failed poll is repeated at most this often per rollout, so that a whole district's retries fit its
 # channel, and per poll interval, so that an outage costs an idle sensor little.
 RETRIES_PER_ROLLOUT, RETRIES_PER_POLL_INTERVAL, MAX_RETRY_PERIODS = 4, 16, 255

@@ -14,6 +14,8 @@ from maskvote.training.cohort import MAX_SLEEP_FACTOR, STRATUM_COUNT, Cohort
 from maskvote.training.plan import Planner, Schedule
 from maskvote.training.plan_radio import RadioSettings, estimate_airtimes, estimate_binary_release_s
 
+# A sensor that waits for a pause to end, or for an overdue release, sleeps this fraction of its wait so far.
+BACKOFF_FACTOR = 0.125
 UNLIMITED_RADIO = RadioSettings(bits_per_second=1e15)
 # The rest of the open round, and the wake window of the next one.
 INVITED_SLEEP_PERIODS = 2

@@ -170,7 +170,9 @@ async def _read_history(state: ClusterState, stages: StageMonitor) -> dict[int, 
     for record in reversed([record async for record in scan_records(state) if record.is_permanent()]):
         history.add_record(record)
     if releases.unapproved is not None:
-        history.set_status(releases.unapproved.release.number, "unapproved", releases.note)
+        prefix = f"version {(number := releases.unapproved.release.number)} is not released: "
+        is_own_note = releases.note.startswith(prefix)  # Otherwise a later candidate was withheld.
+        history.set_status(number, "unapproved", releases.note if is_own_note else prefix + APPROVAL_NOTE)
     if releases.deployed is not None:
         history.set_status(releases.deployed.release.number, "deployed")
     if (staged := releases.staged_release) is not None and staged.number in history.items:

@@ -38,7 +38,13 @@ from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
-from maskvote.protocol.cohorts import add_sleep_limit, choose_label_wait_s, create_planner, get_schedule
+from maskvote.protocol.cohorts import (
+    BACKOFF_FACTOR,
+    add_sleep_limit,
+    choose_label_wait_s,
+    create_planner,
+    get_schedule,
+)
 from maskvote.protocol.entries import (
     CommandRecord,
     EntryRecord,
@@ -415,6 +421,25 @@ def _estimate_added_missed_share(
     return share
 
 
+def was_round_resumed(state: ClusterState) -> bool:
+    for data in filter(None, map(state.log.get_intact_record, state.log.iterate_significant_indexes())):
+        record = decode_record(data)
+        if record.version_number != state.version.number:
+            break
+        if record.command is not None and record.command.action == "resume":
+            return True
+    return False
+
+
+def _compute_pause_sleep_s(state: ClusterState, now_s: float) -> float:
+    """Return the longest sleep that the open round's pause has given to a sensor of a later round."""
+    period_s = state.parameters.round_period_s
+    period_count = math.floor(BACKOFF_FACTOR * (now_s - state.version.deadline_s) / period_s)
+    if period_count <= 0 or not state.version.is_training:
+        return 0.0
+    return period_count * period_s if state.control.is_paused or was_round_resumed(state) else 0.0
+
+
 class LostPlan(NamedTuple):
     """In a restore, what the sensors' wakes were planned from.
 
@@ -480,6 +505,8 @@ def _plan_open_round(
             wait_s,
             current.round_period_s + (not closes_round) * previous.get_duration_s(current.round_period_s),
         )
+    if has_cohort:
+        wait_s = max(wait_s, min(_compute_pause_sleep_s(state, now_s), max_sleep_s))
     if missed_share > MAX_MISSED_SHARE:
         share_wait_s = max_sleep_s
     keeps_deadline, wait_s = wait_s == 0 and share_wait_s > 0, max(wait_s, share_wait_s)
