@@ -28,6 +28,9 @@ MIN_LIMIT_LEVEL = 0.6  # The limits are no nearer to the median, so that they se
 # Attackers can move a limit to these quantiles of the honest values. A high threshold costs up to 7 points,
 # and a low one under 2, because the trusted clips' false positives bound it.
 LOWEST_FORGED_LEVEL, HIGHEST_FORGED_LEVEL = 0.2, 0.65
+# A statistic above this many logits is most likely an unlabelled leak's. Such statistics keep at most this
+# share of the weight, and at least this share of their own.
+LEAK_STATISTIC, MAX_LEAK_SHARE, MIN_LEAK_WEIGHT = 1.0, 0.2, 0.25
 MIN_HONEST_SHARE = 0.05  # At least this share of the weight is honest, and not above `Median.safe_value`.
 
 
@@ -72,6 +75,14 @@ def _compute_limit_level(attacker_share: float, forged_level: float) -> float:
     return max(MIN_LIMIT_LEVEL, attacker_share + (1 - attacker_share) * forged_level)
 
 
+def _discount_leaks(values: Weights, weights: Weights) -> Weights:
+    """Return `weights`, lowered for the leaks' `values` if they are many. No quantile rises by this."""
+    is_leak = values > LEAK_STATISTIC
+    allowed_weight = MAX_LEAK_SHARE / (1 - MAX_LEAK_SHARE) * weights[~is_leak].sum()
+    factor = np.clip(allowed_weight / max(weights[is_leak].sum(), 1e-9), MIN_LEAK_WEIGHT, 1)
+    return np.where(is_leak, factor * weights, weights)
+
+
 def combine_statistics(
     config: RuleConfig,
     plan: CohortPlan,
@@ -89,7 +100,7 @@ def combine_statistics(
     values, cell_indexes, all_cells = values[order], sensor_cells[sensors[order]], plan.get_cells()
     cells, cell_sizes = all_cells[cell_indexes], count_cell_sensors(sensor_cells, len(all_cells))
     weights = RING_SIZE / (cells["rate"].astype(np.float64) * cells["vote_limit"])
-    median = float(np.quantile(values, 0.5, weights=weights, method="inverted_cdf"))
+    median = float(np.quantile(values, 0.5, weights=_discount_leaks(values, weights), method="inverted_cdf"))
 
     # An attacker can choose in which rounds of its invitation it votes.
     attacker_count = config.max_attacker_share * int(cell_sizes.sum())
@@ -120,7 +131,9 @@ def combine_statistics(
     upper_level = _compute_limit_level(upper_share, LOWEST_FORGED_LEVEL)
     lower_level = _compute_limit_level(lower_share, 1 - HIGHEST_FORGED_LEVEL)
     upper = _find_upper_limit(values, capped, districts, removed_count, upper_level)
-    lower = -_find_upper_limit(-values[::-1], capped[::-1], districts[::-1], removed_count, lower_level)
+    lower = -_find_upper_limit(
+        -values[::-1], _discount_leaks(values, capped)[::-1], districts[::-1], removed_count, lower_level
+    )
     value = min(max(median, lower), upper)
     return Median(value, risk, max(value, safe_value))
 
