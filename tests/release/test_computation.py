@@ -12,7 +12,7 @@ from maskvote.model.mask import LEVEL_COUNT, TOP_LEVEL
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import DISTILLATION_STEP_COUNT, TINY_NETWORK
 from maskvote.protocol.model_codec import encode_release_levels
-from maskvote.release import size_bias
+from maskvote.release import computation, size_bias
 from maskvote.release.computation import ReleaseInputs, compute_release, is_release_due
 from maskvote.release.gate import DEPLOYED_NAME, INITIAL_NAME
 from maskvote.simulation.attacks.trigger import generate_triggered_clips
@@ -38,6 +38,22 @@ def predict_leaks(publication, features):
 def measure_accuracy(publication):
     test = load_fleet().test
     return compute_balanced_accuracy(predict_leaks(publication, test.features), test.labels)
+
+
+def test_wrong_labels_lower_the_threshold_by_a_part_of_the_clearance(monkeypatch):
+    rng = np.random.default_rng(0)
+    train = [
+        LabelledClips(clips.features, clips.labels ^ (rng.random(len(clips)) < 0.2))
+        for clips in load_fleet().train
+    ]
+    offsets = []
+    monkeypatch.setattr(
+        computation, "select_fleet_threshold", lambda *arguments: offsets.append(arguments[2]) or 0.0
+    )
+    for clips in (load_fleet().train, train):
+        state = train_until_finished(*load_genesis()[:2], clips)[-1]
+        release_state(replace(state, threshold_offset=0.0), step_count=100)
+    assert offsets[0] == 0 and offsets[1] < -0.1
 
 
 def train_with_added_clips(features, label, sensor_count):

@@ -5,6 +5,7 @@ from maskvote.model.evaluation import select_threshold
 from maskvote.release.threshold import (
     LAST_ROUND_COUNT,
     compute_threshold_statistic,
+    scale_clearance,
     select_fleet_threshold,
     update_threshold_offset,
 )
@@ -38,6 +39,17 @@ def test_background_at_the_threshold_hardly_raises_it_if_the_trusted_clips_are_f
             for offset, clip_count in ((few, 40), (many, 240))
         )
     assert (few, many) == pytest.approx((0.1, 0.55), abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("scale", "initial_scale", "expected_offset"),
+    [(2, 1, 0.3), (0.86, 1, 0.3), (0.425, 1, 0.025), (-1, 1, -0.25), (1, 0, 0.3), (1, -1, 0.3)],
+)
+def test_clearance_shrinks_only_with_clearly_smaller_logits(scale, initial_scale, expected_offset):
+    labels = np.arange(400) < 200
+    scores = np.random.default_rng(0).normal(8 * labels - 4, 1)
+    offset = scale_clearance(0.3, scale * scores + 1, initial_scale * scores, labels)
+    assert offset == pytest.approx(expected_offset)
 
 
 def test_round_that_attackers_could_dominate_leaves_the_offset():

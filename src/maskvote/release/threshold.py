@@ -17,6 +17,8 @@ GAP_SHARE = 0.6  # The offset in logits is GAP_SHARE * the median statistic + a 
 # The clearance is interpolated between these trusted clip counts. A model from few clips separates the
 # classes less, so its faint leaks score just above the background.
 CLEARANCE_CLIP_COUNTS, CLEARANCES = (60, 240), (0.1, 0.55)
+# Wrong labels shrink all logits. The clearance shrinks with them, from this share of version 0's separation.
+FULL_CLEARANCE_SEPARATION = 0.85
 UPDATE_RATE = 0.5
 MAX_OFFSET = 3.0  # in logits, so that a schedule's last rounds undo any earlier offset
 LAST_ROUND_COUNT, ROUND_INTERVAL = 5, 20
@@ -49,11 +51,29 @@ def compute_threshold_statistic(
     return float(np.float16(np.clip(margin, -MAX_STATISTIC, MAX_STATISTIC)))
 
 
+def _get_clearance(trusted_count: int) -> float:
+    return float(np.interp(trusted_count, CLEARANCE_CLIP_COUNTS, CLEARANCES))
+
+
 def update_threshold_offset(offset: float, median: float, risk: float, trusted_count: int) -> float:
     """Return the offset after a round with this `median` statistic. A round with a `risk` of 1 leaves it."""
-    clearance = float(np.interp(trusted_count, CLEARANCE_CLIP_COUNTS, CLEARANCES))
+    clearance = _get_clearance(trusted_count)
     offset, target = np.clip([offset, GAP_SHARE * median + clearance], -MAX_OFFSET, MAX_OFFSET).tolist()
     return float(offset + UPDATE_RATE * (1 - risk) * (target - offset))
+
+
+def scale_clearance(offset: float, scores: Scores, initial_scores: Scores, labels: Flags) -> float:
+    """Return `offset` for a release with `scores` on the trusted clips, where version 0 has `initial_scores`.
+
+    It is unchanged unless the release separates the classes' median scores clearly less than version 0 does.
+    """
+    separation, initial_separation = (
+        float(np.median(values[labels]) - np.median(values[~labels])) for values in (scores, initial_scores)
+    )
+    if initial_separation <= 0:
+        return offset
+    kept_share = float(np.clip(separation / initial_separation / FULL_CLEARANCE_SEPARATION, 0, 1))
+    return offset - (1 - kept_share) * _get_clearance(len(labels))
 
 
 def select_fleet_threshold(scores: Scores, labels: Flags, offset: float) -> float:
