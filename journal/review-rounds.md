@@ -317,3 +317,17 @@ Before, the attack-free release at round 25 had 88.5 and 92.0 on the last two se
 We expected a hole where attackers own every leak holder of a labelled fleet: the risk is then low, so little is retracted. With 240 trusted clips, the last labelled version's release lost 0.5 to 1.6 points (two attacks, seeds 1 and 2), so we left that.
 
 The rule also applies to a schedule without review rounds. Its risk is about 0 unless outages leave few labelled voters.
+
+## More attempts on uncovered materials and few labels
+
+Last versions of 200 sensors without attackers, on seeds 1 and 2. The attack is `informed_noise` from the labelled sensors.
+
+| Change | Uncovered, a fifth labelled | Uncovered, all labelled | A tenth labelled: `builtin` | `field` | `field`, attacked |
+|---|---|---|---|---|---|
+| None | 77.2, 66.1 | 91.1, 90.0 | 90.2, 92.4 | 91.6, 91.4 | 92.5, 90.2 |
+| The plain mean | 81.7, 79.5 | 91.3, 89.5 | 91.2, 93.2 | 93.2, 91.6 | 91.2, 87.1 |
+| Version 0 trains on 50% of random materials, not 20% | 78.5, 66.7 | 90.0, 91.1 | | | |
+| The review's prior in labelled rounds too | 76.6, 66.2 | 89.1, 89.2 | 90.7, 92.8 | 92.6, 91.5 | 92.4, 89.3 |
+| Half the harm weight and twice the allowance for few voters | | | 90.6, 92.9 | 91.6, 91.3 | 92.2, 89.4 |
+
+More random materials raised the fourth labelled round from 81.5 and 68.6 to 85.2 and 76.9, and the retraction and the review discarded that. The last two rows gain 0.2 to 0.5 on average without attackers, and lose 0.5 with them. None is in the product.

@@ -118,6 +118,16 @@ We did not take it, because attackers in half of each small district then captur
 
 Without attackers, we scored one release at the old and the new offset: `field`, `hydrophone` and `utility`, 600 sensors in 12 uneven districts, all or 2% labelled, seeds 4001 to 4003. The accuracy changed by -0.02 to +0.18.
 
+A later attempt discounted the widened upper limit by a fixed number of logits, which no round can capture. Points lost on seeds 1 to 3:
+
+| Upper limit | Both gateways raise it; loud trusted leaks | Attackers in all small districts lower it; `hydrophone` |
+|---|---|---|
+| As it is | 1.8, 2.0, 2.8 | 1.3, 0.2, 0.2 |
+| 0.35 logits lower, but not below the quantile 0.6 | 1.3, 1.3, 2.4 | 1.7, 0.1, 0.3 |
+| Always the quantile 0.6 (seeds 1 and 2) | 1.0, 0.7 | 1.6, 0.1 |
+
+Each moves the loss from the gateways to a tenth of the sensors, which P5 names. With the second row those lowered the median by 1.44 deviations, against a tested limit of 1.25, so we kept the first.
+
 ## Abstentions
 
 The first form of that risk stopped the offset altogether. With 59% of the sensors abstaining, a tenth of the fleet is nearly half of a round's statistics, so the offset stayed at 0 without any attacker.

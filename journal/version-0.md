@@ -93,3 +93,8 @@ So street sounds are the cause, and they cost `builtin` about two rounds. Then 2
 The first six seeds overstated the loss. A run does not depend on the core count, but a processor with AVX-512 gave two of them releases 0.6 higher, so single runs differ by that much.
 Over all 15 pairs `builtin` loses 0.35, and no other family loses 0.1. `field` and `hydrophone` learn faster with street sounds, and the bounds for few labels rest on them, so we changed nothing.
 The share of 0.25 is the next thing to try, with the suites for few labels and backdoors. Those two families' radio time has another cause: few of their sensors have heard a leak, so the plan adds [review rounds](review-rounds.md).
+
+## Fewer street sounds
+
+They slow `builtin`. With half, a quarter and none of the clips carrying one, its fourth version has 91.8, 91.9 and 92.5 on seed 1, and 91.4, 91.5 and 92.3 on seed 2.
+A quarter thus gains nothing, and none costs `field`'s version 0 over 2 points, so the share stays.

@@ -26,5 +26,7 @@ Samples stopped of 200, before / after, on seeds 4001 to 4200:
 | 1 better; 12, 20 and 33% have a leak | 200, 200, 83 / 1, 11, 12 | 200 each / 0, 8, 0 |
 | 2 better | 200, 200, 15 / 0 | 200 each / 0 |
 
+**Cost.** Where about an eighth of the sensors have a leak, a real loss at those sites now waits too. Of trained versions that are 5 points worse, in a labelled fleet of 800 without liars, 75% stop, where 92% did. None of the others is deployed.
+
 **Tests.** `test_better_release_that_lying_leak_holders_oppose_waits`. The tests that better releases *deploy* against liars had been rewritten when [deploying began to need evidence](../staged-releases.md#deploying-needs-evidence).
 They are back at their earlier limits, as expected failures, in `tests/field/test_known_stage_faults.py` and `tests/cli/test_stages.py`.

@@ -122,3 +122,6 @@ It is not in the product: one of seven seeds still loses over 3 points to each a
 Nor is it the attackers' own clips that are missing: with the extra weight of the seventh row, attackers who only stay offline cost the release 0.8 points.
 
 **Tests.** `tests/aggregation/test_contested_districts.py` and `tests/benchmarks/test_rarely_online.py`, whose `test_attackers_in_rarely_online_districts_hide_no_materials_leaks` is expected to fail.
+
+**A later attempt.** The review rounds' prior, the shared clips' vote at a quarter of the weight, also in every labelled round. Copied votes then cost 5.3 and 6.5 points of recall, against 7.8 and 6.8 (seeds 1 and 2).
+That misses the limit, and lowers fleets with an uncovered material by 0.8 to 2.0 points of accuracy.

@@ -17,3 +17,16 @@ We then fitted the limits with half of the clips varied. Cells are the percent o
 Materials miss the limit and weaken the defense against backdoors, so they were left out.
 
 **Test**, expected to fail: `test_ordinary_clips_are_seldom_uncertain_with_trusted_clips_from_one_district` in `tests/model/test_known_limits.py`.
+
+## By cause
+
+With version 0 of 400 `field` sensors, the worst of 8 districts marks 3.4 and 2.7% (seeds 1 and 2). The level's limit causes 1.5 and 0.8 points of that, and the textures 2.6 and 1.8, with an overlap.
+
+| Change | Marked | Leaks behind a band of noise that exceed a texture's limit |
+|---|---|---|
+| None | 3.4, 2.7 | 65, 70 |
+| 3 dB more for the level | 3.0, 2.0 | Unchanged |
+| and a shape margin of 2.5 | 2.8, 1.9 | Unchanged |
+| 3 dB more, and the textures' floors a quarter higher | 2.9, 1.9 | 42, 54 |
+
+No row meets the limit on both seeds, and higher floors only weaken the defense. Nothing was changed.
