@@ -86,7 +86,8 @@ An independent test paired the code before and after these changes in 76 cases, 
 
 The worst loss to an attack was 2.42 points, against 2.44. Attackers in the smallest and the largest districts changed the triggered recall by +0.8 ± 2.7 and +3.2 ± 4.4.
 From 100,000 sensors on, a backdoor is stronger in the last *version*, by 6.1 ± 1.7 points, which the release removes (+2.0 ± 2.5). The old cohort with a period of 600 s undid that on two of three seeds.
-That test had no outage, no later release, no attacker who makes contact first, and only some kinds of attack.
+With `backdoor_pooled+largest+scaled+s0.15+full_size` on seeds 4001 to 4003, `benchmarks.learning.schedules` showed only 1.5, -0.1 and 1.5 points, and at most 0.3 in the release. But `suspects` listed 4, 0 and 0 of the 6 attacked districts, against all of them with 800 invitations and 600 s: fewer votes leave those colluders below the outlier limit. We did not go back to the longer rounds, which cost 2 hours and more.
+The independent test had no outage, no later release, no attacker who makes contact first, and only some kinds of attack.
 
 ## What stands in the way
 

@@ -92,3 +92,5 @@ in the worst of six divisions. The mean of the rest, less two standard errors, m
 
 At 3, only 38% of the scripted releases that are equal deployed with 500 sampled sensors, against 77%. [Operations](../docs/operations.md#stages) has how many better releases wait. Nearly all of `field` and `utility` do, even with complete labels,
 because 13% of their sensors have a leak. Liars who sit exactly at the harmed sites can still hide a loss, since those sites have no other witness.
+
+The bias grows as the fleet shrinks. With 100 sensors and three schedules it was 2.9 points, which `test_stage_does_not_favor_a_version_on_the_labels_that_it_was_trained_on` shows as an expected failure.

@@ -164,14 +164,22 @@ def test_two_gateways_of_nearly_all_sensors_move_the_median_by_under_one_deviati
     assert measure_gateway_shift(layout, lie) < 1
 
 
+def measure_leak_shift(layout):
+    """Two fifths of the sites have an unlabelled leak, which raises the plain median by about 1 deviation."""
+    fleet = create_fleet(layout)
+    sensors = fleet.index.list_invited(fleet.cohort, 0)
+    values = np.random.default_rng(0).standard_normal(len(sensors)) + np.where(sensors % 5 < 2, 4, -2)
+    return fleet.combine_values(sensors, values.astype(np.float16)).value + 2
+
+
 @pytest.mark.parametrize("layout", ["full size", "spread", "equal"])
 def test_unlabelled_leaks_at_two_fifths_of_the_sites_raise_the_median_little(layout):
-    """Their plain median is about 1 deviation above the other sites'."""
-    fleet = create_fleet(layout)
-    has_leak, rng = np.arange(len(fleet.cells)) % 5 < 2, np.random.default_rng(0)
-    sensors = fleet.index.list_invited(fleet.cohort, 0)
-    values = rng.standard_normal(len(sensors)) + np.where(has_leak[sensors], 4, -2)
-    assert fleet.combine_values(sensors, values.astype(np.float16)).value < -2 + 0.5
+    assert measure_leak_shift(layout) < 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leaks keep a fifth of the weight")
+def test_unlabelled_leaks_at_two_fifths_of_the_sites_do_not_raise_the_median():
+    assert measure_leak_shift("spread") < 0.15
 
 
 def test_attackers_who_alone_have_a_statistic_have_the_full_risk():
