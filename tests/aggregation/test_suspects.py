@@ -110,7 +110,7 @@ def test_district_whose_few_leak_holders_drift_stays_uncovered_until_the_next_sc
     fleet = SyntheticFleet([40] * 8)
     fleet.signal, direction = 0, fleet.draw_direction()
     fleet.strata[np.arange(320) % 40 < 4] = LEAK_STRATUM
-    for _ in range(6):
+    for _ in range(10):  # The drift needs 4 to 8 rounds, depending on version 0.
         expected = fleet.draw_expected_votes()
         expected[80:84] += 0.2 * direction
         fleet.run_round(expected)
