@@ -88,6 +88,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Alarm checkpoints](alarm-checkpoints.md)
 - [Where labels, alarms and statuses are kept](field.md)
 - [Dispatch](dispatch.md)
+- [A change costs its own size, not that of its history](history-costs.md)
 - [The rules of closures](closure-rules.md)
 - [The model test of alarms](model-test.md)
 - [Dashboard: figures that match what sensors do](dashboard.md)
