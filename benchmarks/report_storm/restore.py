@@ -10,14 +10,18 @@ import time
 import numpy as np
 
 from benchmarks.report_storm import observers, radio, stores
-from benchmarks.report_storm.cluster import CLOUD_NAMES, fork_process, print_progress, wait_until
+from benchmarks.report_storm.cluster import (
+    CLOUD_NAMES,
+    fork_process,
+    map_in_processes,
+    print_progress,
+    wait_until,
+)
 from benchmarks.report_storm.fleet import HISTORY_DAY_COUNT
 from benchmarks.report_storm.morning import RETAINED_DAY_COUNT, STATUS_INTERVAL_S
-from maskvote.cloud.api.backup_reader import BackupReader
-from maskvote.cloud.reports import record_codec
+from maskvote.cloud.api.backup import BACKUP_FORMAT
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.backup_pages import decode_page
-from maskvote.cloud.reports.records import Record
 
 QUEUE_DAY_COUNT, LEAK_INTERVAL, NEW_LEAKS_PER_SECOND = 16, 500, 0.5
 MAX_RESTORE_S, MAX_REPLAY_S, MAX_SIZE_MB = 900, 3600, 4000
@@ -27,16 +31,11 @@ def add_options(parser):
     parser.add_argument("--backup-age-days", type=int, default=1, choices=range(1, QUEUE_DAY_COUNT))
 
 
-def count_current_records(path):
-    """Return how many of the backup's records have last morning's batch."""
-    reader, count = BackupReader(path), 0
-    with path.open("rb") as file:
-        while data := file.read(2**20):
-            for page in map(decode_page, reader.add_data(data)):
-                for row in page.rows.values() if page.table == RECORD_TABLE else ():
-                    batches = record_codec.decode_tables(Record(row).encode())[0].batches
-                    count += HISTORY_DAY_COUNT - 1 in batches[:, record_codec.NUMBER]
-    return count
+def count_current_records(page_data):
+    """Return how many of the page's records have last morning's batch."""
+    page = decode_page(page_data)
+    rows = page.rows.values() if page.table == RECORD_TABLE else ()
+    return sum(HISTORY_DAY_COUNT - 1 in stores.list_batch_numbers(row) for row in rows)
 
 
 def run_scenario(cluster, options):
@@ -99,7 +98,8 @@ def run_scenario(cluster, options):
         violations[f"lost closure on {name}"] = statuses.get(old[0]) != "closed"
         violations[f"lost label on {name}"] = not cluster.read_node(name, "labels", sensor=f"S{old[0]}")
     cluster.kill_processes(*cluster.processes)
-    current_count = 0 if backup.returncode else count_current_records(cluster.directory / "second.bin")
+    pages = [] if backup.returncode else BACKUP_FORMAT.load_body(cluster.directory / "second.bin").reports
+    current_count = sum(map_in_processes(count_current_records, pages))
     violations["incomplete records in the second backup"] = options.sensors - current_count
     stops = HISTORY_DAY_COUNT + (receipts_s > 0)
     missing_counts = stores.count_missing_batches(cluster, stops - RETAINED_DAY_COUNT, stops)

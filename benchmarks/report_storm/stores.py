@@ -69,11 +69,17 @@ def count_missing_batches(cluster, expected_starts, expected_stops):
     return counts
 
 
-def _count_missing_batches(directory, first_sensor, starts, stops):
-    @cache
-    def list_numbers(record):
-        return set(record_codec.decode_tables(record)[0].batches[:, record_codec.NUMBER].tolist())
+def list_batch_numbers(row):
+    """`row` is a record, which its deferred reports may follow."""
+    tables, suffix = record_codec.decode_tables(row)
+    numbers = set(tables.batches[:, record_codec.NUMBER].tolist())
+    for admitted in decode_admitted_reports(suffix) if suffix else ():
+        report = admitted.decode_report()
+        numbers.update(range(report.first_number, report.first_number + len(report.batches)))
+    return numbers
 
+
+def _count_missing_batches(directory, first_sensor, starts, stops):
     records, deferred = (
         dict(
             query_store(
@@ -87,12 +93,8 @@ def _count_missing_batches(directory, first_sensor, starts, stops):
     )
     count = 0
     for sensor, (start, stop) in enumerate(zip(starts.tolist(), stops.tolist(), strict=True), first_sensor):
-        missing = set(range(start, stop)) - (list_numbers(records[sensor]) if sensor in records else set())
-        row = deferred.get(sensor)
-        for admitted in decode_admitted_reports(record_store._decode_row(row).reports) if row else ():
-            report = admitted.decode_report()
-            missing -= set(range(report.first_number, report.first_number + len(report.batches)))
-        count += bool(missing)
+        suffix = record_store._decode_row(deferred[sensor]).reports if sensor in deferred else b""
+        count += not list_batch_numbers(records[sensor] + bytes(suffix)).issuperset(range(start, stop))
     return count
 
 

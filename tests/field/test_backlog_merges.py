@@ -86,7 +86,7 @@ def test_new_leaks_beyond_their_share_of_the_event_loop_go_to_the_workers(monkey
     monkeypatch.setattr(update_scheduler, "UPDATES_PER_STEP", 1)
     monkeypatch.setattr(anti_entropy, "BUSY_BUCKET_COUNT", 0)
     node = cluster.leader
-    node.reports.throttle_copies(lambda _: True)  # A peer's row would invalidate a job.
+    node.reports.throttle_copies(lambda: True)  # A peer's row would invalidate a job.
     update_sensor = node.field.deriver.update_sensor
 
     def update_slowly(sensor, analysis):
@@ -105,7 +105,7 @@ def test_a_throttled_node_pulls_its_peers_rows_in_a_pass(monkeypatch):
     cluster = catch_up.create_cluster()
     monkeypatch.setattr(anti_entropy, "BUSY_BUCKET_COUNT", 0)
     reports = cluster.clouds[0].node.reports
-    reports.throttle_copies(lambda _: True)
+    reports.throttle_copies(lambda: True)
     catch_up.add_cloud_report(cluster, 1, 1)
     cluster.scheduler.run_for(3)
     assert cluster.list_numbers(0) == [0]

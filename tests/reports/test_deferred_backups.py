@@ -118,3 +118,10 @@ def test_a_backup_has_a_first_report_that_its_own_node_cannot_merge(failing_merg
     failing_merge.undo()
     (row,) = (page.rows[0] for page in pages if page.table == RECORD_TABLE)
     assert [stored.number for stored in Record(row).list_journals()[0].batches] == [7]
+
+
+def test_a_restore_inserts_a_row_with_its_deferred_reports_for_the_peers_to_copy(cluster):
+    test_shares.defer_report(cluster)
+    records = cluster.clouds[0].node.reports.records
+    assert records.import_row(1, row := records.export_row(0)) and records.get_row(1) == row
+    cluster.wait_for_numbers(range(test_shares.LARGE_BATCH_COUNT + 1), sensor=1)

@@ -1,5 +1,6 @@
 """Entry point of a cloud process."""
 
+import gc
 import sys
 
 from maskvote.cloud.api.server import start_api
@@ -11,10 +12,13 @@ from maskvote.runtime.shell import ShellHooks, run_node
 
 # While a thread computes a reply, the event loop waits this long for the GIL after each system call.
 THREAD_SWITCH_INTERVAL_S = 0.0002
+# With the default of 700, the collector takes three quarters of the time to unpickle a worker's results.
+COLLECTION_THRESHOLD = 20_000
 
 
 def run_cloud(config: CloudConfig, hooks: ShellHooks = ShellHooks()) -> None:  # noqa: B008 (frozen)
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    gc.set_threshold(COLLECTION_THRESHOLD)
     credentials = load_credentials(config, "cloud")
     genesis = read_file(config.genesis_file)
 

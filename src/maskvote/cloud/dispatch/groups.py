@@ -7,6 +7,7 @@ when one starts or ends. It is a pure function of replicated data, so all cloud 
 """
 
 import math
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,7 @@ from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, SILENCE_BIT, Keys, 
 from maskvote.cloud.dispatch.group_extent import join_within_extent
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.protocol.field_messages import MAX_TIME_S
+from maskvote.runtime.thread_workers import ThreadWorkers
 
 EARTH_RADIUS_M = 6_371_009
 # A wider group would be a chain of several leaks, or rain. One crew's outcome must not label all of it.
@@ -28,8 +30,12 @@ MAX_COINCIDENT_COUNT, POSITION_RESOLUTION_M = 1024, 0.1
 # The pairs grow quadratically, so only this many simultaneous alarms of a cell search for their links.
 MAX_CELL_ALARM_COUNT = 32
 MAX_SEARCH_STEP_COUNT = 8
+# Dividing a chain holds the GIL for 8 µs per alarm, and clients poll. A process divides the longer ones.
+MAX_THREAD_ALARM_COUNT = 4096
 
 Indexes = NDArray[np.intp]
+
+_workers = ThreadWorkers()
 
 
 class _Alarms(NamedTuple):
@@ -165,5 +171,7 @@ def _join_alarms(points_m: NDArray[np.float64], links: Indexes, max_extent_m: fl
     is_wide = (np.linalg.norm(sizes_m, axis=1) > max_extent_m)[components]
     if len(wide := np.flatnonzero(is_wide)):
         wide_links = wide.searchsorted(links[:, is_wide[links[0]]])
-        first_indexes[wide] = wide[join_within_extent(points_m[wide], wide_links, max_extent_m)]
+        join = partial(_workers.call_function, join_within_extent)
+        join = join if len(wide) > MAX_THREAD_ALARM_COUNT else partial(join_within_extent)
+        first_indexes[wide] = wide[join(points_m[wide], wide_links, max_extent_m)]
     return first_indexes

@@ -25,6 +25,8 @@ MIN_WINDOW_SIZE, MAX_WINDOW_SIZE, MAX_QUEUE_DELAY_S = 2, 32, 0.1
 # A node that works through a backlog gets most of its peers' rows from the gateways too, and merges them in
 # its workers. Outside a pass, it then requests only this many buckets per tick, peer and table.
 BUSY_BUCKET_COUNT = 1
+# A busy node's own queue also delays the replies. The priority table's rows are small, and must keep up.
+MIN_PRIORITY_WINDOW_SIZE = 24
 BUCKET_INDEX_TYPE = np.dtype("<u4")
 
 
@@ -78,7 +80,8 @@ class AntiEntropy:
 
     def __init__(self, host: Host, tables: Mapping[str, ReplicatedTable]) -> None:
         self._host, self._tables, self.sensor_count = host, tables, 0
-        self.is_throttled: Callable[[str], bool] = lambda table: False
+        self.is_busy: Callable[[], bool] = lambda: False
+        self.priority_table = ""
         self._exchanges: dict[str, dict[str, _Exchange]] = {}  # by peer and table
 
     def handle_connect(self, peer: str) -> None:
@@ -211,8 +214,10 @@ class AntiEntropy:
 
     def _request_buckets(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
         others = [tables[table.name] for name, tables in self._exchanges.items() if name != peer]
-        is_throttled = not exchange.required and self.is_throttled(table.name)
-        while exchange.queued and len(exchange.requested) < exchange.window_size:
+        is_busy, has_priority = self.is_busy(), table.name == self.priority_table
+        is_throttled = is_busy and not (exchange.required or has_priority)
+        window_size = max(exchange.window_size, MIN_PRIORITY_WINDOW_SIZE * (is_busy and has_priority))
+        while exchange.queued and len(exchange.requested) < window_size:
             if is_throttled and exchange.request_count >= BUSY_BUCKET_COUNT:
                 break
             if (bucket := exchange.queued.pop()) in exchange.requested:

@@ -203,17 +203,22 @@ class RecordTable(ReplicatedTable):
             return self.get_row(key)
         return append_reports(self.get_row(key), deferred)
 
-    def import_row(self, key: int, value: bytes) -> None:
-        """Its deferred reports are merged now. If that fails, they are deferred here too."""
+    def import_row(self, key: int, value: bytes) -> bool:
+        """Its deferred reports stay in the row, which the peers copy. Those that fail are deferred here."""
+        is_decoded = self.has_row(key)
         with self._host.row_errors.isolate_sensor("deferred reports", key):
             suffix = decompress_record(value)[1]
-            self.merge_foreign_row(key, value[: len(value) - len(suffix)])
-            if suffix:
-                held = dict.fromkeys(self._read_deferred_reports(key))
-                added = [admitted for admitted in decode_admitted_reports(suffix) if admitted not in held]
-                self._extend_backlog(key, {}, _decode_reports(added))
-                self._write_backlog(key, [*held, *added])
-                self._merge_backlog(key)
+            is_decoded |= bool(suffix)
+            if not suffix or (not self.has_row(key) and _is_decodable(value)):
+                self.merge_foreign_row(key, value)
+                return is_decoded
+            self.merge_foreign_row(key, value[: -len(suffix)])
+            held = dict.fromkeys(self._read_deferred_reports(key))
+            added = [admitted for admitted in decode_admitted_reports(suffix) if admitted not in held]
+            self._extend_backlog(key, {}, _decode_reports(added))
+            self._write_backlog(key, [*held, *added])
+            self._merge_backlog(key)
+        return is_decoded
 
     def delete_row(self, key: int) -> None:
         """After a restore the index may be another sensor's. After damage the gateways resend the reports."""
@@ -377,3 +382,11 @@ def _decode_reports(reports: list[AdmittedReport]) -> _Reports:
 def _lower_sequences(sequences: dict[int, int], others: dict[int, int]) -> None:
     for gateway, sequence in others.items():
         sequences[gateway] = min(sequence, sequences.get(gateway, sequence))
+
+
+def _is_decodable(row: bytes) -> bool:
+    try:
+        Record(row)
+    except Exception:  # A merge of its deferred reports then repeats the error, and reports it.
+        return False
+    return True

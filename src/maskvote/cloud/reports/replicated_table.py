@@ -91,9 +91,11 @@ class ReplicatedTable:
         """Return the row for a backup."""
         return self.get_row(key)
 
-    def import_row(self, key: int, value: bytes) -> None:
-        """Merge the result of `export_row`."""
+    def import_row(self, key: int, value: bytes) -> bool:
+        """Merge the result of `export_row`. Return whether that has decoded a row."""
+        is_decoded = self.has_row(key)
         self.merge_foreign_row(key, value)
+        return is_decoded
 
     def merge_row(self, key: int, value: bytes) -> None:
         held = self.get_row(key)

@@ -98,9 +98,9 @@ class ReportService:
         """`get_entries()` has the log entry of each sensor's latest label, or 0."""
         self._uploads.get_label_entries = get_entries
 
-    def throttle_copies(self, is_throttled: Callable[[str], bool]) -> None:
-        """While `is_throttled(table)`, the peers' rows of that table are pulled slowly, except in a pass."""
-        self._anti_entropy.is_throttled = is_throttled
+    def throttle_copies(self, is_busy: Callable[[], bool], priority_table: str = "") -> None:
+        """While `is_busy()`, the peers' rows of the other tables are pulled slowly, except in a pass."""
+        self._anti_entropy.is_busy, self._anti_entropy.priority_table = is_busy, priority_table
 
     def call_when_loaded(self, callback: Callback) -> None:
         if self.is_loaded:

@@ -152,10 +152,8 @@ class ReportRestorer:
             return
         table = self._reports.tables[page.table]
         for key, row in page.rows.items():
-            cost = MERGE_COST if table.has_row(key) else 1
-            if key < table.get_key_count(sensor_count):
-                table.import_row(key, row)
-            yield cost
+            is_decoded = key < table.get_key_count(sensor_count) and table.import_row(key, row)
+            yield MERGE_COST if is_decoded else 1
 
     def _clear_pending_hash(self) -> None:
         """A node announces its state after a sync, and this one syncs before it proposes."""
