@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from benchmarks.multi_machine import (
+    alarm_checks,
     command_checks,
     delivery_checks,
     progress_checks,
@@ -163,13 +164,18 @@ CHECKS = {
     ],
     "P11": [command_checks.check_reads_are_current],
     "P12": [
-        delivery_checks.check_alarms_reach_cloud,
-        delivery_checks.check_alarms_arrive_in_two_wakes,
+        alarm_checks.check_alarms_reach_cloud,
+        alarm_checks.check_alarms_arrive_in_two_wakes,
+        alarm_checks.check_deferrals_end,
         report_checks.check_leaks_are_listed,
         report_checks.check_lone_nodes_answer_alarm_reads,
     ],
     "P13": [radio_checks.check_duty_cycles],
-    "labels": [delivery_checks.check_labels_reach_sensors, delivery_checks.check_wakes_deliver_labels],
+    "labels": [
+        delivery_checks.check_labels_reach_sensors,
+        delivery_checks.check_wakes_deliver_labels,
+        delivery_checks.check_closure_labels_reach_sensors,
+    ],
     "reports": [
         report_checks.check_batches_survive_restarts,
         report_checks.check_saved_batches_were_in_cloud,
@@ -239,6 +245,8 @@ def summarize_run(record):
         "max_duty_cycle": max(radio_checks.measure_duty_cycles(record).values(), default=None),
         "reports_acknowledged": len(record.list_events("sensors", "report_acknowledged")),
         "due_leak_listings": len(report_checks.list_due_leaks(record)),
+        "deferral_samples": len(record.list_events("cloud", "alarms_deferred")),
+        "closures": Counter(record.states[-1].closure_outcomes.values()),
         "node_starts": len(record.list_events("", "process_started")),
         "answered_wakes": len(record.tables["contacts"]),
         "label_deliveries": len(record.list_events("sensors", "labels_received")),

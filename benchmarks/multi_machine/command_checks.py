@@ -5,7 +5,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from benchmarks.multi_machine.log_model import NO_LABELS
+from benchmarks.multi_machine.log_model import LABEL_DAY_COUNT, NO_LABELS, has_closure_labels
 from benchmarks.multi_machine.run_record import compute_specified_release_hash
 from benchmarks.multi_machine.vote_checks import list_counted_sensors
 
@@ -82,7 +82,10 @@ def is_view_of_state(read, state):
         "configuration": lambda: state.settings.items() <= value.items(),
         "credential": lambda: value == (read["subject"] in state.operators),
         "fleet": lambda: value == len(state.next_sensor_districts),
-        "labels": lambda: value == state.labels.get(read["subject"], NO_LABELS),
+        "labels": lambda: (
+            value[:LABEL_DAY_COUNT] == state.labels.get(read["subject"], NO_LABELS)
+            and has_closure_labels(state, read["subject"], value[LABEL_DAY_COUNT:])
+        ),
         "model": lambda: value["version"] == state.release_number >= state.rollback_number,
         "sensors": lambda: set(value) == state.next_revoked,
         "status": lambda: value == [state.version_number, state.release_number],

@@ -1,11 +1,11 @@
-"""Checks of P10 and P12: releases and labels reach the sensors, and alarms reach every cloud node."""
+"""Checks of P10 and of the labels: both reach the sensors, unchanged and in time."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
 
-from benchmarks.multi_machine.log_model import LABEL_DAY_COUNT, NIGHTS_PER_EVENT, NO_LABELS, parse_index
+from benchmarks.multi_machine.log_model import NO_LABELS, has_closure_labels, parse_index
 from benchmarks.multi_machine.node_probes import compute_roster_digest
 from benchmarks.multi_machine.run_record import compute_specified_release_hash, has_overlap
 from benchmarks.multi_machine.vote_checks import CLOCK_MARGIN_S
@@ -14,7 +14,6 @@ SLEEP_ROUNDING_FACTOR = 1.01
 # A gateway without a leader serves until its sessions time out (10 s) and its deadline has passed.
 LINK_TIMEOUT_S, MAX_STALE_PERIODS = 10, 2
 MAX_WITHHOLDING_PERIODS = 8  # by a lying gateway
-MAX_ALARM_WAKE_COUNT = 2
 MAX_SAMPLE_SHARE = 0.6  # A stage takes half of each stratum, and a label import can add sensors to it.
 MAX_WAKE_S = 2.0  # from its start to its fetch, with retries
 
@@ -231,6 +230,16 @@ def check_labels_reach_sensors(record):
     return violations
 
 
+def check_closure_labels_reach_sensors(record):
+    """A sensor ends with the labels of its alarms' closures, and without those of an undone closure."""
+    return [
+        f"sensor {sensor} ended with the labels {labels} for its alarms' nights, unlike its closures'"
+        for _, event in record.list_events("sensors", "rollout_finished")
+        for sensor, labels in enumerate(event["closure_labels"], event["first"])
+        if not has_closure_labels(record.states[-1], sensor, labels)
+    ]
+
+
 def list_leaderless_replies_s(record):
     """Return, by sensor, the times of the replies with only a release, from gateways that had no leader.
 
@@ -251,7 +260,8 @@ def check_wakes_deliver_labels(record):
     """An answered wake ends with every import that is older than a gateway can be stale.
 
     The first answered wake only reports the batches, and its gateway may need as long to forward them.
-    A gateway without a leader delivers only the release, but none that gets new versions may do that.
+    A gateway without a leader delivers only the release (architecture.md), but none that gets new versions
+    may do that.
     """
     deliveries, delays_s = record.group_sensor_events("labels_received"), list_delivery_delays_s(record)
     commit_times_s, violations = record.list_commit_times_s(), []
@@ -267,98 +277,4 @@ def check_wakes_deliver_labels(record):
             min_index = np.searchsorted(commit_times_s, wake_s - delays_s[sensor]) - 1
             if last_indexes.get([NO_LABELS, *held][-1], min_index) < min_index:
                 violations.append(f"sensor {sensor} lacked the labels of entry {min_index} at {wake_s:.1f}")
-    return violations
-
-
-def list_overtaken_events(record):
-    """Return the (sensor, sequence) of the alarm events that a late batch may have kept from the history.
-
-    A cloud node has had the batches of a later event without one of an earlier event. That can merge two
-    events, so two of the sensor's last sequence numbers are then unused.
-    """
-    late_events, overtaken = defaultdict(set), set()
-    for _, event in record.list_events("cloud", "batches_synced"):
-        for sensor, _, numbers in event["rows"]:
-            last = get_event_sequence(max(numbers, default=0))
-            missing = set(range(LABEL_DAY_COUNT, max(numbers, default=0))).difference(numbers)
-            late_events[sensor].update(item for item in map(get_event_sequence, missing) if item < last)
-    for sensor, changes in record.group_sensor_events("alarm_changed").items():
-        overtaken.update((sensor, len(changes) - age) for age in range(2 * len(late_events[sensor])))
-    return overtaken
-
-
-def get_event_sequence(batch_number):
-    return (batch_number - LABEL_DAY_COUNT) // NIGHTS_PER_EVENT + 1
-
-
-def check_alarms_reach_cloud(record):
-    """An acknowledged event is stored once, also after a restore, and the final states agree.
-
-    No late report rewrites the history, so it may lack a leak that had ended before its batches came.
-    """
-
-    def list_alarms(kind):
-        events = (event for _, event in record.list_events("sensors", kind))
-        return [((event["sensor_index"], event["sequence"], event["state"]), event) for event in events]
-
-    raised, violations = [alarm for alarm, _ in list_alarms("alarm_changed")], []
-    overtaken = list_overtaken_events(record)
-    for name, event in dict(record.list_events("cloud", "alarms_stored")).items():
-        stored, final_states = Counter(map(tuple, event["rows"])), defaultdict(int)
-        final_states.update((sensor, state) for sensor, _, state in event["rows"])
-        violations += [f"{name} has an extra alarm event {alarm}" for alarm in stored - Counter(set(raised))]
-        violations += [
-            f"{name} lacks the acknowledged alarm event {alarm}"
-            for alarm, _ in list_alarms("alarm_acknowledged")
-            if alarm not in stored and alarm[:2] not in overtaken
-        ]
-        violations += [
-            f"{name} has the alarm state {final_states[sensor]} for sensor {sensor}, expected {state}"
-            for sensor, state in {sensor: state for sensor, _, state in raised}.items()
-            if final_states[sensor] != state
-        ]
-    return violations
-
-
-def check_alarms_arrive_in_two_wakes(record):
-    """A sensor's latest alarm event is in the cloud soon after its second answered wake.
-
-    The count starts at the event, and again at a restore, at each fault of the sensor's gateways, and
-    while a provisional rule applies, which defers an alarm's end and thus the next start.
-    """
-    logged_s, violations = defaultdict(list), []
-    for _, event in record.list_events("cloud", "alarms_logged"):
-        for sensor, sequence in event["rows"]:
-            logged_s[sensor].append((event["time_s"], sequence))
-    fault_times_s = defaultdict(list)
-    for _, fault in record.list_events("supervisor", "fault"):
-        if "clock_offsets_s" not in fault:
-            fault_times_s[fault["node"]].append(fault["time_s"])
-    deferrals_s = [event["time_s"] for _, event in record.list_events("cloud", "alarms_deferred")]
-    commit_times_s, discarded = record.list_commit_times_s(), record.discarded_indexes
-    lost_s, restored_s = commit_times_s[[discarded.start, discarded.stop]] if discarded else (np.inf, np.inf)
-    delays_s, wakes = list_delivery_delays_s(record), select_served_wakes(record)
-    overtaken = list_overtaken_events(record)
-    for sensor, events in record.group_sensor_events("alarm_changed").items():
-        gateways = np.unique(record.sensor_gateways[:, sensor])
-        faults_s = [time_s for gateway in gateways for time_s in fault_times_s[f"gateway-{gateway}"]]
-        wakes_s = wakes["time_s"][wakes["sensor"] == sensor]
-        unused_count = sum((sensor, event["sequence"]) in overtaken for event in events)
-        for event in events:
-            min_sequence = event["sequence"] - unused_count
-            times_s = [time_s for time_s, sequence in logged_s[sensor] if sequence >= min_sequence]
-            arrived_s = min(
-                (time_s for time_s in times_s if not lost_s <= time_s < restored_s), default=np.inf
-            )
-            is_restored = discarded and arrived_s >= lost_s
-            start_s = max(event["time_s"], restored_s) if is_restored else event["time_s"]
-            bounds_s = sorted(
-                time_s for time_s in (start_s, *faults_s, *deferrals_s, np.inf) if time_s >= start_s
-            )
-            for first_s, stop_s in pairwise(bounds_s):
-                due_s = wakes_s[wakes_s > first_s][MAX_ALARM_WAKE_COUNT - 1 :] + delays_s[sensor]
-                if len(due_s) and due_s[0] < min(arrived_s, stop_s):
-                    violations.append(
-                        f"alarm {event['sequence']} of sensor {sensor} was due at {due_s[0]:.1f}"
-                    )
     return violations

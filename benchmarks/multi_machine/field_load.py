@@ -4,16 +4,17 @@ import json
 from collections import Counter, defaultdict
 
 from benchmarks.multi_machine.log_model import (
+    CLIP_OFFSET_S,
     DAY_S,
     FIELD_SENSOR_STRIDE,
     FIRST_LABEL_DAY,
     LABEL_DAY_COUNT,
+    MAX_ALARM_EVENT_COUNT,
     NIGHTS_PER_EVENT,
 )
 from maskvote.atomic_files import write_file
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 
-MAX_ALARM_EVENT_COUNT = 6
 QUIET_BIN, SUSPECT_BIN, LEAK_BIN = 100, 135, 255
 NOISY_STEP_STRIDE = (
     3  # The releases of these steps find the other sensors' clip suspect, which stops a stage.
@@ -21,7 +22,7 @@ NOISY_STEP_STRIDE = (
 
 
 def create_batch(day, score_bin):
-    time_s = day * DAY_S + DAY_S // 12
+    time_s = day * DAY_S + CLIP_OFFSET_S
     stamps = UNKNOWN_STAMP, UNKNOWN_STAMP
     return Batch(
         BatchSource.IMPORT_WITH_ALARMS, *stamps, 1, time_s, time_s, score_bin, int(score_bin > QUIET_BIN)
@@ -31,6 +32,12 @@ def create_batch(day, score_bin):
 def format_labels(agent):
     """Return the sensor's label of each day, as log_model.py writes them."""
     return "".join(str(int(agent.journal.get_label(day))) for day in range(LABEL_DAY_COUNT))
+
+
+def format_closure_labels(agent):
+    """Return the sensor's label of each night that it has recorded after the label days."""
+    numbers = range(LABEL_DAY_COUNT, agent.journal.next_number)
+    return "".join(str(int(agent.journal.get_label(number))) for number in numbers)
 
 
 class FieldLoad:

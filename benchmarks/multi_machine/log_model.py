@@ -1,5 +1,6 @@
 """What the cluster's state must be after each entry, from the commands as the operator sent them."""
 
+import re
 from dataclasses import dataclass, field, replace
 
 import numpy as np
@@ -9,7 +10,17 @@ DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT = 86400, 20000, 12
 NO_LABELS = "0" * LABEL_DAY_COUNT
 FIELD_SENSOR_STRIDE = 10  # Every sensor with imported labels is among these, which also have the alarms.
 NIGHTS_PER_EVENT = 3  # Each start or end of an alarm adds this many batches, after those of the label days.
-ALARM_STATUSES = {"acknowledge_alarms": "acknowledged", "assign_alarms": "assigned", "close_alarms": "closed"}
+MAX_ALARM_EVENT_COUNT = 6
+NIGHT_COUNT = LABEL_DAY_COUNT + MAX_ALARM_EVENT_COUNT * NIGHTS_PER_EVENT
+CLIP_OFFSET_S = DAY_S // 12  # from midnight to each day's clip
+LABEL_VALUES = {"unknown": 0, "no_leak": 1, "leak": 2}
+ALARM_STATUSES = {
+    "acknowledge_alarms": "acknowledged",
+    "assign_alarms": "assigned",
+    "close_alarms": "closed",
+    "reopen_alarms": "assigned",  # The operator closes only assigned alarms.
+}
+ALARM_ID_PATTERN = re.compile(r"sensor-(\d+)-(\d+)")
 SETTING_NAMES = (
     "round_period_s",
     "cohort_size",
@@ -24,8 +35,8 @@ class ModelState:
     """`revoked`, `sensor_districts` and `cohort_size` apply to the open round; others follow all commands.
 
     `rollback_number` is the version that the last rollback published, or the restore that has resumed its
-    pending release. `labels` is by sensor, `alarm_statuses` by alarm ID, and `district_gateways` is
-    int[districts, 2].
+    pending release. `labels` is by sensor, `alarm_statuses` by alarm ID, `closure_outcomes` by sensor and
+    alarm number, and `district_gateways` is int[districts, 2].
     """
 
     gateways: frozenset
@@ -44,17 +55,42 @@ class ModelState:
     settings: dict = field(default_factory=dict)
     labels: dict = field(default_factory=dict)
     alarm_statuses: dict = field(default_factory=dict)
+    closure_outcomes: dict = field(default_factory=dict)
     teacher_number: int = 0
-    has_teacher: bool = False
 
 
 def parse_index(name):
     return int(name.partition("-")[2])
 
 
+def parse_alarm_id(alarm_id):
+    """Return (sensor, alarm number)."""
+    return tuple(map(int, ALARM_ID_PATTERN.match(alarm_id).groups()))
+
+
 def apply_label_range(digits, start_s, end_s, value):
-    start, stop = start_s // DAY_S - FIRST_LABEL_DAY, end_s // DAY_S - FIRST_LABEL_DAY
-    return digits[:start] + str(value) * (stop - start) + digits[stop:]
+    first_s = FIRST_LABEL_DAY * DAY_S + CLIP_OFFSET_S
+    return "".join(
+        str(value) if start_s <= first_s + day * DAY_S < end_s else digit for day, digit in enumerate(digits)
+    )
+
+
+def has_closure_labels(state, sensor, digits):
+    """Whether each alarm's loud nights have the label of its closure, or none, as dispatch.md says.
+
+    `digits` has one for each night after the label days. A `no_leak` closure of an open alarm lasts until
+    now, so it may cover the backdated nights of a later alarm that has no label of its own.
+    """
+    may_be_covered = False
+    for number, start in enumerate(range(0, len(digits), 2 * NIGHTS_PER_EVENT), 1):
+        outcome = state.closure_outcomes.get((sensor, number), "unknown")
+        values = {LABEL_VALUES[outcome]}
+        if may_be_covered and outcome == "unknown":
+            values.add(LABEL_VALUES["no_leak"])
+        if not values.issuperset(map(int, digits[start : start + NIGHTS_PER_EVENT])):
+            return False
+        may_be_covered |= outcome == "no_leak"
+    return True
 
 
 def apply_command(state, action, arguments):
@@ -81,9 +117,12 @@ def apply_command(state, action, arguments):
         case "enroll_sensors":
             districts = np.append(state.next_sensor_districts, list(map(parse_index, arguments["districts"])))
             state = replace(state, next_sensor_districts=districts)
-        case "acknowledge_alarms" | "assign_alarms" | "close_alarms":
+        case "acknowledge_alarms" | "assign_alarms" | "close_alarms" | "reopen_alarms":
             statuses = dict.fromkeys(arguments["alarm_ids"], ALARM_STATUSES[action])
             state = replace(state, alarm_statuses=state.alarm_statuses | statuses)
+            if action in ("close_alarms", "reopen_alarms"):
+                outcomes = dict.fromkeys(map(parse_alarm_id, statuses), arguments.get("outcome", "unknown"))
+                state = replace(state, closure_outcomes=state.closure_outcomes | outcomes)
         case "enroll_operator":
             state = replace(state, operators=state.operators | {arguments["name"]})
         case "revoke_operator":
@@ -144,9 +183,7 @@ def replay_log(record):
                 cohort_size=state.settings.get("cohort_size", record.cohort_size),
             )
         if entry.teacher is not None:
-            state = replace(state, teacher_number=entry.teacher.number, has_teacher=True)
-        elif command is not None and command.action in ("rollback", "restore", "retrain"):
-            state = replace(state, has_teacher=False)
+            state = replace(state, teacher_number=entry.teacher.number)
         if entry.release is not None:
             state = replace(state, release_number=entry.release.number)
         states.append(state)

@@ -144,8 +144,8 @@ class NodeProcess:
             relayed_request_count=self._relayed_request_count,
             relay_fallback_count=self._node.host.counters["relay_fallbacks"],
         )
-        if self._node.log.is_leader and self._node.field.calibrator.get_served_policy().rule.is_provisional:
-            self._events.append_event("alarms_deferred")
+        if (policy := self._node.field.calibrator.get_served_policy()).rule.is_provisional:
+            self._events.append_event("alarms_deferred", rule_release_number=policy.release_number)
         self._node.host.clock.call_later(CONNECTIVITY_INTERVAL_S, self._record_connectivity)
 
     def _handle_event(self, kind, fields):

@@ -7,7 +7,13 @@ import msgspec
 
 from benchmarks.multi_machine.command_checks import compute_record_digest
 from benchmarks.multi_machine.deployment import get_sensor_name
-from benchmarks.multi_machine.log_model import NO_LABELS, SETTING_NAMES, apply_label_range, parse_index
+from benchmarks.multi_machine.log_model import (
+    LABEL_VALUES,
+    NIGHT_COUNT,
+    SETTING_NAMES,
+    apply_label_range,
+    parse_index,
+)
 from benchmarks.multi_machine.run_record import compute_specified_release_hash
 from maskvote.cloud.api.backup import BACKUP_FORMAT
 from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
@@ -16,7 +22,6 @@ from maskvote.model.model_file import Model
 
 READ_INTERVAL_S, READ_TIMEOUT_S = 0.1, 4.0
 MAX_ALARM_COUNT = 10_000
-LABEL_VALUES = {"no_leak": 1, "leak": 2}
 VIEW_WEIGHTS = {
     "alarms": 10,
     "audit": 10,
@@ -87,7 +92,7 @@ class NodeReader:
         return {"value": len(self._fetch_json("sensors")["revoked"])}
 
     def _read_labels(self):
-        sensor, labels = random.choice(self._labelled_sensors[-20:] or [0]), NO_LABELS
+        sensor, labels = random.choice(self._labelled_sensors[-20:] or [0]), "0" * NIGHT_COUNT
         for row in self._fetch_json("labels", sensor=get_sensor_name(sensor)):
             labels = apply_label_range(labels, row["start_s"], row["end_s"], LABEL_VALUES[row["label"]])
         return {"subject": sensor, "value": labels}

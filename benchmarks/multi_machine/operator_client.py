@@ -13,7 +13,14 @@ import msgspec
 
 from benchmarks.multi_machine.deployment import get_sensor_name, load_deployment
 from benchmarks.multi_machine.event_log import EventLog
-from benchmarks.multi_machine.log_model import DAY_S, FIELD_SENSOR_STRIDE, FIRST_LABEL_DAY, LABEL_DAY_COUNT
+from benchmarks.multi_machine.log_model import (
+    DAY_S,
+    FIELD_SENSOR_STRIDE,
+    FIRST_LABEL_DAY,
+    LABEL_DAY_COUNT,
+    LABEL_VALUES,
+    parse_index,
+)
 from benchmarks.multi_machine.maintenance import Maintenance
 from benchmarks.multi_machine.node_reader import NodeReader
 from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
@@ -35,6 +42,8 @@ REPETITION_SHARE = 0.2
 REVOKED_SENSOR_COUNT = 20
 LABEL_ROW_COUNT, LABELLED_SENSOR_STRIDE = 200, 20
 MAX_ROLLBACK_DISTANCE = 3
+DISPATCH_WEIGHT, DISPATCH_STEP_COUNTS = 3, (1, 2, 3, 3, 4, 4)
+CLOSURE_READ_WEIGHT = 10  # The readers draw from the last 20 labelled sensors.
 # With the last one, each release has a provisional rule. With the others, only from 30,000 sensors on.
 FALSE_ALARM_SETTINGS = (0.001, 0.002, 0.005, 0.01, 10.0)
 # A shorter period or a larger cohort would wait for the longest sleep, 48 periods without a round.
@@ -127,7 +136,7 @@ class OperatorClient:
             self._configure_cluster,
             self._approve_release,
             self._create_backup,
-            self._dispatch_crew,
+            *[self._dispatch_crew] * DISPATCH_WEIGHT,
             lambda: self._commit_command(self._draw_label_import()),
             lambda: self._abandon_command(self._draw_label_import()),
         ]
@@ -244,18 +253,26 @@ class OperatorClient:
         self._commit_command(commands.ReinstateSensors(names[1:]), is_immediate=self._stopped.is_set())
 
     def _dispatch_crew(self):
-        """Take an open alarm through one to three statuses. The outcome "unknown" changes no label."""
+        """Take an open alarm through its statuses. A closure may then be corrected, or undone."""
         rows = self._client.get_json("alarms", {"state": "leak", "status": "open"})["alarms"]
         if not rows:
             return
-        alarm_ids = [random.choice(rows)["alarm_id"]]
+        row = random.choice(rows)
+        alarm_ids = [row["alarm_id"]]
+        closure, correction = (
+            commands.CloseAlarms(alarm_ids=alarm_ids, outcome=outcome)
+            for outcome in random.sample(list(LABEL_VALUES), 2)
+        )
         steps = [
             commands.AcknowledgeAlarms(alarm_ids=alarm_ids),
             commands.AssignAlarms(alarm_ids=alarm_ids, assignee="crew"),
-            commands.CloseAlarms(alarm_ids=alarm_ids, outcome="unknown"),
+            closure,
+            random.choice([correction, commands.ReopenAlarms(alarm_ids=alarm_ids)]),
         ]
-        for command in steps[: random.randint(1, len(steps))]:
-            self._commit_command(command)
+        self._labelled_sensors += [parse_index(row["sensor_id"])] * CLOSURE_READ_WEIGHT
+        for command in steps[: random.choice(DISPATCH_STEP_COUNTS)]:
+            if self._commit_command(command) is None:
+                return
 
     def _roll_back(self):
         if (progress := self._progress) is not None:

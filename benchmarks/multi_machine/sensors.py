@@ -26,7 +26,7 @@ from benchmarks.multi_machine.deployment import (
     open_own_clips,
 )
 from benchmarks.multi_machine.event_log import EventLog
-from benchmarks.multi_machine.field_load import FieldLoad, format_labels
+from benchmarks.multi_machine.field_load import FieldLoad, format_closure_labels, format_labels
 from benchmarks.multi_machine.injected_faults import CLOCK_UNIT_S
 from benchmarks.multi_machine.log_model import FIELD_SENSOR_STRIDE
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
@@ -205,6 +205,7 @@ class SensorWorker:
                 max_sleep_s=self._max_sleep_s,
                 releases=[agent.models.verified_release_number for agent in self._agents.values()],
                 labels=[format_labels(agent) for agent in self._agents.values()],
+                closure_labels=[format_closure_labels(agent) for agent in self._agents.values()],
             )
 
     def _install_bundles(self):

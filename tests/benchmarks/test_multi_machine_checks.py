@@ -133,7 +133,15 @@ def create_record():
             create_event("labels_received", 15, sensor_index=0, cursor=3, labels=LABELS),
             create_event("alarm_changed", 25, sensor_index=0, sequence=1, state=1),
             create_event("alarm_acknowledged", 35, sensor_index=0, sequence=1, state=1),
-            create_event("rollout_finished", 99, first=0, max_sleep_s=480, releases=[2], labels=[LABELS]),
+            create_event(
+                "rollout_finished",
+                99,
+                first=0,
+                max_sleep_s=480,
+                releases=[2],
+                labels=[LABELS],
+                closure_labels=["000"],
+            ),
         ],
         "supervisor": [],
     }
@@ -581,13 +589,13 @@ def test_round_may_wait_only_as_documented(commands, cohort_size, expected_wait_
 
 
 @pytest.mark.parametrize("has_teacher", [False, True])
-def test_rollback_may_wait_for_sleeping_sensors_only_if_it_ends_a_review(has_teacher):
+def test_rollback_may_not_wait_for_sleeping_sensors(has_teacher):
     record = create_record()
     record.cohort_size = 4
     set_entry(1, teacher=Teacher(1, VERSIONS[1].publication) if has_teacher else None)(record)
     append_command_version(record, "rollback")
     record.events["cloud-0"] += STALL_EVENTS
-    assert bool(progress_checks.check_progress(record)) != has_teacher
+    assert progress_checks.check_progress(record)
 
 
 @pytest.mark.parametrize(("first_datagram_s", "is_stall"), [(25, True), (30, False)])

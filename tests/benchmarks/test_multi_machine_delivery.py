@@ -116,6 +116,44 @@ def end_stage(decision, release):
     return lambda record: record.entries.extend(entries)
 
 
+def defer_alarms(start_s, stop_s, rule_release_number=0):
+    """Release 2 is from 20 s, and the longest sleep is 480 s, so its deferral may last until 990 s."""
+    sample, times_s = {"clouds": [], "gateways": [], "is_caught_up": True}, range(start_s, stop_s)
+    return add_events(
+        "cloud-1",
+        *(create_event("connectivity", time_s, **sample) for time_s in times_s),
+        *(
+            create_event("alarms_deferred", time_s, rule_release_number=rule_release_number)
+            for time_s in times_s
+        ),
+    )
+
+
+def delay_alarm_end(time_s):
+    """Sensor 0's leak ends at 70 s, and it wakes every 100 s. The end is in the cloud at `time_s`."""
+    return combine_mutations(
+        add_events("sensors-0", create_event("alarm_changed", 70, sensor_index=0, sequence=2, state=0)),
+        add_rows("contacts", *((0, wake_s, 2) for wake_s in range(100, time_s, 100))),
+        add_events("cloud-2", create_event("alarms_logged", time_s, rows=[[0, 2]])),
+    )
+
+
+def release_again(record):
+    record.entries.append(base.create_entry(500, 2, release=replace(base.RELEASE, number=3)))
+    for name in ("cloud-0", "cloud-1"):
+        record.events[name].append(create_event("entry_accepted", 500, index=5, hash="ab"))
+
+
+def dispatch_alarm(action, alarm_id="sensor-0-1", **arguments):
+    command = CommandRecord(action, "admin", action, {"alarm_ids": [alarm_id], **arguments})
+    return lambda record: record.entries.append(base.create_entry(60, 2, command=command))
+
+
+def set_closure_labels(digits):
+    return set_event("rollout_finished", closure_labels=[digits])
+
+
+CLOSE_AS_LEAK = dispatch_alarm("close_alarms", outcome="leak")
 OMIT_LEAK = add_events("operator", create_alarm_read(52))
 FAIL_READ = add_events("operator", create_alarm_read(52) | {"kind": "node_read_failed", "reason": "503"})
 LOSE_LOADED_BATCH = set_event("batches_loaded", rows=[[0, "ab", range(14)]])
@@ -179,9 +217,60 @@ MUTATIONS = [
     ("check_leaks_are_listed", add_events("operator", create_alarm_read(52, is_current=False))),
     ("check_leaks_are_listed", add_events("operator", create_alarm_read(24, LISTED_LEAK))),
     ("check_lone_nodes_answer_alarm_reads", FAIL_READ),
+    (
+        "check_alarms_reach_cloud",
+        combine_mutations(
+            RAISE_SECOND_ALARM,
+            add_events("cloud-2", create_event("batches_synced", 80, rows=[[0, "ab", [*range(15), 18]]])),
+        ),
+    ),
+    ("check_deferrals_end", defer_alarms(20, 992)),
+    ("check_deferrals_end", defer_alarms(20, 992, rule_release_number=None)),
+    ("check_deferrals_end", defer_alarms(20, 40, rule_release_number=2)),
+    ("check_deferrals_end", combine_mutations(release_again, defer_alarms(20, 992))),
+    ("check_alarms_arrive_in_two_wakes", combine_mutations(delay_alarm_end(1200), defer_alarms(20, 1200))),
+    (
+        "check_alarms_arrive_in_two_wakes",
+        combine_mutations(base.ADD_LATE_WAKES, set_event("alarms_logged", time_s=400), defer_alarms(20, 400)),
+    ),
+    ("check_closure_labels_reach_sensors", CLOSE_AS_LEAK),
+    ("check_closure_labels_reach_sensors", set_closure_labels("222")),
+    ("check_closure_labels_reach_sensors", combine_mutations(CLOSE_AS_LEAK, set_closure_labels("220"))),
+    ("check_closure_labels_reach_sensors", combine_mutations(CLOSE_AS_LEAK, set_closure_labels("222000222"))),
+    (
+        "check_closure_labels_reach_sensors",
+        combine_mutations(CLOSE_AS_LEAK, dispatch_alarm("reopen_alarms"), set_closure_labels("222")),
+    ),
+    ("check_reads_are_current", add_read("labels", base.LABELS + "222", 0)),
 ]
 # (check, violation, a cause that excuses it, a similar one that does not)
 EXCUSES = [
+    ("check_deferrals_end", combine_mutations(), defer_alarms(20, 991), defer_alarms(20, 992)),
+    (
+        "check_deferrals_end",
+        defer_alarms(20, 992),
+        add_pause(985, "cloud-1", 2),
+        add_pause(985, "cloud-0", 2),
+    ),
+    ("check_alarms_arrive_in_two_wakes", delay_alarm_end(900), defer_alarms(20, 900), defer_alarms(20, 500)),
+    (
+        "check_closure_labels_reach_sensors",
+        set_closure_labels("222"),
+        CLOSE_AS_LEAK,
+        dispatch_alarm("close_alarms", outcome="no_leak"),
+    ),
+    (
+        "check_closure_labels_reach_sensors",
+        set_closure_labels("111111111"),
+        dispatch_alarm("close_alarms", outcome="no_leak"),
+        dispatch_alarm("close_alarms", "sensor-0-2", outcome="no_leak"),
+    ),
+    (
+        "check_reads_are_current",
+        add_read("labels", base.LABELS + "222", 0),
+        CLOSE_AS_LEAK,
+        dispatch_alarm("close_alarms", "sensor-1-1", outcome="leak"),
+    ),
     (
         "check_batches_survive_restarts",
         LOSE_LOADED_BATCH,
@@ -193,12 +282,6 @@ EXCUSES = [
         LOSE_STORED_BATCH,
         add_fault(31, "gateway-0", "wipe_disk"),
         add_fault(27, "gateway-0", "wipe_disk"),
-    ),
-    (
-        "check_alarms_reach_cloud",
-        RAISE_SECOND_ALARM,
-        add_events("cloud-2", create_event("batches_synced", 80, rows=[[0, "ab", [*range(15), 18]]])),
-        add_events("cloud-2", create_event("batches_synced", 80, rows=[[0, "ab", [*range(18), 19]]])),
     ),
     ("check_leaks_are_listed", OMIT_LEAK, set_samples(gateways=[1]), set_samples(gateways=[0, 1])),
     ("check_leaks_are_listed", OMIT_LEAK, add_pause(41, "gateway-0", 2), add_pause(39, "gateway-0", 2)),
