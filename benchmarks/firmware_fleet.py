@@ -91,7 +91,8 @@ def run_relays(relays):
     loop.run_forever()
 
 
-def list_c_sensor_jobs(cluster, recordings, sample_rate_hz):
+def build_c_sensor(cluster, sample_rate_hz):
+    """Return the path of the POSIX port."""
     run_command("export", cluster / "model.maskvote", "--format=c", "-o", cluster)
     options = (
         f"-DMASKVOTE_SOURCES_DIRECTORY={SOURCES_DIRECTORY}",
@@ -102,7 +103,11 @@ def list_c_sensor_jobs(cluster, recordings, sample_rate_hz):
     )
     subprocess.check_output(["cmake", "-S", cluster / "c", "-B", cluster / "build", *options])
     subprocess.check_output(["cmake", "--build", cluster / "build"])
-    program, jobs = cluster / "build/maskvote_posix", {}
+    return cluster / "build/maskvote_posix"
+
+
+def list_c_sensor_jobs(cluster, recordings, sample_rate_hz):
+    program, jobs = build_c_sensor(cluster, sample_rate_hz), {}
     for config in cluster.glob("sensors/*.toml"):
         run_image_command(config, image := config.with_suffix(".image"))
         arguments = [program, image, config.with_suffix(".flash"), recordings / config.stem]

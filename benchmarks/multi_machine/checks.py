@@ -285,11 +285,10 @@ def print_accuracy(arguments):
     print(f"{measure_accuracy(deployment, load_run_record(deployment, arguments.records)):.2f}")
 
 
-def run_checks(arguments):
-    record = load_run_record(load_deployment(arguments.deployment), arguments.records)
-    print(json.dumps(summarize_run(record)))
+def print_results(checks_by_promise, record):
+    """Return the exit status: 1 if a check found a violation."""
     is_broken = False
-    for promise, checks in CHECKS.items():
+    for promise, checks in checks_by_promise.items():
         for check in checks:
             violations = check(record)
             is_broken |= bool(violations)
@@ -298,4 +297,10 @@ def run_checks(arguments):
             )
             for violation in violations[:MAX_PRINTED_VIOLATIONS]:
                 print(f"{'':<12}{violation}")
-    raise SystemExit(int(is_broken))
+    return int(is_broken)
+
+
+def run_checks(arguments):
+    record = load_run_record(load_deployment(arguments.deployment), arguments.records)
+    print(json.dumps(summarize_run(record)))
+    raise SystemExit(print_results(CHECKS, record))
