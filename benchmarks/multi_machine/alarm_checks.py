@@ -80,20 +80,29 @@ def check_alarms_reach_cloud(record):
     return violations
 
 
+def select_staged_wakes(record, wakes):
+    """Return the `wakes` that ended with a release that was then only staged."""
+    deployed_s = {}
+    for entry, time_s in zip(record.entries, record.list_commit_times_s(), strict=True):
+        if entry.staged_release is not None:
+            deployed_s.setdefault(entry.staged_release.number, np.inf)
+        if entry.release is not None and entry.release.number in deployed_s:
+            deployed_s[entry.release.number] = time_s
+    return wakes[wakes["time_s"] < [deployed_s.get(number, -np.inf) for number in wakes["version"].tolist()]]
+
+
 def check_alarms_arrive_in_two_wakes(record):
     """A sensor's latest alarm event is in the cloud soon after its second answered wake.
 
     The count starts at the event, and again at a restore and at each fault of the sensor's gateways.
-    Within its limit, a provisional rule defers an alarm's end and thus the next start, but no first alarm.
+    A provisional rule, within its limit, defers an alarm's end and thus the next start, but no first alarm.
+    So does a release that the sensor holds while it is only staged (field.md).
     """
     logged_s, violations = defaultdict(list), []
     for _, event in record.list_events("cloud", "alarms_logged"):
         for sensor, sequence in event["rows"]:
             logged_s[sensor].append((event["time_s"], sequence))
-    fault_times_s = defaultdict(list)
-    for _, fault in record.list_events("supervisor", "fault"):
-        if "clock_offsets_s" not in fault:
-            fault_times_s[fault["node"]].append(fault["time_s"])
+    fault_times_s = record.list_faults_s()
     deferrals_s = [time_s for _, time_s, limit_s in list_deferrals(record) if time_s <= limit_s]
     commit_times_s, discarded = record.list_commit_times_s(), record.discarded_indexes
     lost_s, restored_s = commit_times_s[[discarded.start, discarded.stop]] if discarded else (np.inf, np.inf)
@@ -102,6 +111,7 @@ def check_alarms_arrive_in_two_wakes(record):
         gateways = np.unique(record.sensor_gateways[:, sensor])
         faults_s = [time_s for gateway in gateways for time_s in fault_times_s[f"gateway-{gateway}"]]
         wakes_s = wakes["time_s"][wakes["sensor"] == sensor]
+        staged_s = select_staged_wakes(record, wakes[wakes["sensor"] == sensor])["time_s"].tolist()
         for event in events:
             times_s = [time_s for time_s, sequence in logged_s[sensor] if sequence >= event["sequence"]]
             arrived_s = min(
@@ -109,7 +119,7 @@ def check_alarms_arrive_in_two_wakes(record):
             )
             is_restored = discarded and arrived_s >= lost_s
             start_s = max(event["time_s"], restored_s) if is_restored else event["time_s"]
-            restarts_s = faults_s + deferrals_s * (event["sequence"] > 1)
+            restarts_s = faults_s + (deferrals_s + staged_s) * (event["sequence"] > 1)
             bounds_s = sorted(time_s for time_s in (start_s, *restarts_s, np.inf) if time_s >= start_s)
             for first_s, stop_s in pairwise(bounds_s):
                 due_s = wakes_s[wakes_s > first_s][MAX_ALARM_WAKE_COUNT - 1 :] + delays_s[sensor]

@@ -15,6 +15,7 @@ from benchmarks.multi_machine.log_model import (
 from maskvote.atomic_files import write_file
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 
+RESCORED_NIGHT_COUNT = 16
 QUIET_BIN, SUSPECT_BIN, LEAK_BIN = 100, 135, 255
 NOISY_STEP_STRIDE = (
     3  # The releases of these steps find the other sensors' clip suspect, which stops a stage.
@@ -60,7 +61,7 @@ class FieldLoad:
             self.update_journal(sensor, agent)
 
     def update_journal(self, sensor, agent):
-        """Add the missing batches, and score the last one with each release, for which all alarms wait."""
+        """Add the missing batches, and score the latest ones again with each release, as a sensor does."""
         journal, release = agent.journal, 0 if agent.release is None else agent.release.number
         score_bins = [QUIET_BIN] * (1 if sensor % FIELD_SENSOR_STRIDE else LABEL_DAY_COUNT)
         for index in range(self._event_counts[sensor]):
@@ -74,14 +75,17 @@ class FieldLoad:
         )
         for day in range(journal.next_number, len(score_bins)):
             journal.add_batch(create_batch(first_day + day, score_bins[day]), release)
-        if (last := journal.entries[-1]).release != release:
-            batch = last.batch
+        numbers = range(journal.next_number)[-RESCORED_NIGHT_COUNT:]
+        outdated = [number for number in numbers if journal.get_entry(number).release != release]
+        for number in outdated:
+            batch = journal.get_entry(number).batch
             if sensor % FIELD_SENSOR_STRIDE and agent.release is not None:
                 is_noisy = agent.release.publication.step % NOISY_STEP_STRIDE == 0
                 score_bin = SUSPECT_BIN if is_noisy else QUIET_BIN
                 batch = create_batch(batch.declared_start_s // DAY_S, score_bin)
-            journal.rescore_batch(journal.next_number - 1, batch, release)
-            agent.reporter.resend_batches(journal.next_number - 1)
+            journal.rescore_batch(number, batch, release)
+        if outdated:
+            agent.reporter.resend_batches(outdated[0])
 
     def record_receipt(self, sensor_index, gateway_index, first_number, batch_count, is_saved, **_):
         """An event is acknowledged once its batches are saved: at both gateways, or as a receipt says."""

@@ -77,8 +77,9 @@ def is_turnout_low(record, sample, round_start_s):
         record.acknowledgment_times_s < sample["time_s"] - record.period_s
     )
     has_fault = any(
-        round_start_s - delivery_checks.LINK_TIMEOUT_S < fault["time_s"] < sample["time_s"]
-        for _, fault in record.list_events("supervisor", "fault")
+        round_start_s - delivery_checks.LINK_TIMEOUT_S < time_s < sample["time_s"]
+        for times_s in record.list_faults_s().values()
+        for time_s in times_s
     )
     return has_fault and 3 * len(np.unique(rows["sensor"][is_usable])) < invited_count
 

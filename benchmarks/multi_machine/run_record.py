@@ -106,6 +106,23 @@ class RunRecord:
             pauses_s[event["node"]].append((event["time_s"], event["time_s"] + event["duration_s"]))
         return pauses_s
 
+    def list_faults_s(self):
+        """Return, by node, when its faults began, except for wrong clocks.
+
+        A machine's power loss leaves no event, so it is dated by each node's last one before the restart.
+        """
+        times_s = defaultdict(list)
+        for _, fault in self.list_events("supervisor", "fault"):
+            if "clock_offsets_s" not in fault:
+                times_s[fault["node"]].append(fault["time_s"])
+        for _, start in self.list_events("supervisor", "supervisor_started"):
+            for name in start["nodes"]:
+                events = self.events.get(name, ())
+                times_s[name] += [event["time_s"] for event in events if event["time_s"] < start["time_s"]][
+                    -1:
+                ]
+        return times_s
+
     def list_revocations_s(self):
         """Return, by sensor, the (start, end) of each time from its revocation until a round includes it."""
         spans_s, previous = defaultdict(list), frozenset()

@@ -138,6 +138,21 @@ def delay_alarm_end(time_s):
     )
 
 
+def hold_staged_release(sensor):
+    def mutate(record):
+        record.entries.append(base.create_entry(30, 2, staged_release=STAGED))
+        add_rows("contacts", *((sensor, wake_s, 3) for wake_s in range(150, 900, 100)))(record)
+
+    return mutate
+
+
+def lose_power(node, time_s):
+    return combine_mutations(
+        add_events(node, create_event("serving", time_s)),
+        add_events("supervisor", create_event("supervisor_started", time_s + 5, nodes=[node])),
+    )
+
+
 def release_again(record):
     record.entries.append(base.create_entry(500, 2, release=replace(base.RELEASE, number=3)))
     for name in ("cloud-0", "cloud-1"):
@@ -245,6 +260,18 @@ MUTATIONS = [
 ]
 # (check, violation, a cause that excuses it, a similar one that does not)
 EXCUSES = [
+    (
+        "check_alarms_arrive_in_two_wakes",
+        delay_alarm_end(300),
+        lose_power("gateway-0", 201),
+        lose_power("gateway-2", 201),
+    ),
+    (
+        "check_alarms_arrive_in_two_wakes",
+        delay_alarm_end(900),
+        hold_staged_release(0),
+        hold_staged_release(1),
+    ),
     ("check_deferrals_end", combine_mutations(), defer_alarms(20, 991), defer_alarms(20, 992)),
     (
         "check_deferrals_end",
