@@ -18,6 +18,13 @@ processes that share 32 cores.
 
 Only the chosen options were built.
 
+## Release 0.5: questions
+
+These were written before the run. Only separate machines can lose power, and both runs of 0.4 missed P12 on them.
+
+1. With a district of thousands of sensors, power losses, and a restore after the loss of all cloud disks, does the record now keep every promise under the stricter checker?
+2. Do alarms and labels still wait behind the backlog that the largest district's gateways send again after the restore?
+
 ## Release 0.4: questions
 
 A killed process keeps the page cache, and one machine has neither a backhaul nor spare cores. These questions were written before the run:
