@@ -28,7 +28,9 @@ KILL_INTERVAL_S, DOWNTIME_S = 150, 3
 FIRST_CONTACT_GAP_S = 0.3
 STATUS_DELAY_S = 20  # from a command or a schedule's end until `status` shows its effects
 LEAK_TIME_SHARES = (0.08, 0.19, 0.29, 0.4, 0.5, 0.63)  # of the run, for each of LEAKING_SENSORS
-FLOODED_SENSOR = "S0019"  # Its primary gateway has the largest district.
+FLOODED_GATEWAY, FLOODED_SENSOR = "gateway-1", "S0019"  # of the largest district
+# A restart lowers a flooded gateway's transmissions for minutes, so it is killed only once.
+FLOODED_KILL_INDEX = 10
 
 
 def start_thread(target: Callable, *arguments) -> None:
@@ -67,10 +69,10 @@ class FleetRun:
             start_thread(self._poll_cluster)
             start_thread(self._add_third_nights, duration_s)
             start_thread(self._run_operator)
-            while (remaining_s := end_s - time.monotonic()) > KILL_INTERVAL_S:
+            for index in range(int((end_s - time.monotonic()) // KILL_INTERVAL_S)):
                 time.sleep(KILL_INTERVAL_S - DOWNTIME_S)
-                self._restart_random_processes()
-            time.sleep(max(0, remaining_s))
+                self._restart_processes(FLOODED_GATEWAY if index == FLOODED_KILL_INDEX else self._draw_node())
+            time.sleep(max(0, end_s - time.monotonic()))
             self._record_exits()
             self._record_event("finished")
         finally:
@@ -109,9 +111,13 @@ class FleetRun:
             if process.poll() is not None:
                 self._record_event("exited", name=name, status=process.returncode)
 
-    def _restart_random_processes(self) -> None:
+    def _draw_node(self) -> str:
+        gateways = {f"gateway-{index}" for index in range(DISTRICT_COUNT)} - {FLOODED_GATEWAY}
+        return self._random.choice([self._leader, *sorted(gateways)])
+
+    def _restart_processes(self, node: str) -> None:
+        """Kill `node` and a random sensor."""
         self._record_exits()
-        node = self._random.choice([self._leader, f"gateway-{self._random.randrange(DISTRICT_COUNT)}"])
         names = node, self._random.choice(list(self._cluster.kinds))
         for name in names:
             self._cluster.kill_process(name)
