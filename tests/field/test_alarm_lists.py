@@ -73,6 +73,26 @@ def test_a_short_night_counts_once_its_missing_clips_cannot_matter(clip_count):
     assert cluster.list_history() == ["1 leak"]
 
 
+@pytest.mark.parametrize(
+    ("letters", "before", "after"), [("LLL", [], ["1 leak"]), ("LLLQQ", ["1 leak"], ["1 leak", "1 clear"])]
+)
+def test_a_short_night_counts_at_a_contact_after_its_last_batch_has_closed(letters, before, after):
+    """A sensor without a new clip sends no report. At 15:00, it may still hold a batch from before noon."""
+    cluster = AlarmCluster()
+    cluster.report_nights(0, letters[:-1], -1, clip_count=5)
+    cluster.report_nights(0, letters[-1])
+    for hour, expected in ((15, before), (22, after)):
+        restart_machines(*cluster.clouds)
+        cluster.set_time(0, hour)
+        cluster.scheduler.run_for(20)
+        assert cluster.list_history() == before
+        cluster.get_relay(0).handle_fetch(0, FetchRequest(0))
+        cluster.scheduler.run_for(20)
+        assert [cluster.list_history(cloud=index) for index in range(3)] == [expected] * 3
+        assert bool(cluster.leader.dispatch.records.read_nights(0).extremes) == (expected == before)
+    assert not cluster.take_snapshot().summaries["awaits_contact"].any()
+
+
 def test_a_backlog_of_quiet_sensors_delays_no_alarm(monkeypatch):
     cluster = AlarmCluster(3, 12)
     for sensor in range(12):
