@@ -1,6 +1,7 @@
 """Liars against the threshold's median, on real cohorts. Honest statistics are standard normal."""
 
 from functools import cache
+from itertools import product
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from hypothesis import strategies as st
 from benchmarks.attacks.cases import build_scenario
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.threshold_median import Median, combine_statistics, move_threshold_offset
+from maskvote.release.threshold import MAX_OFFSET
 from maskvote.training.cohort import (
     STRATUM_COUNT,
     CohortIndex,
@@ -152,6 +154,22 @@ def test_a_fifth_of_each_district_moves_the_median_by_under_half_a_deviation(lie
     assert abs(fleet.run_rounds(np.arange(len(fleet.cells)) % 5 == 0, lie, turnout=1)[0]) < 0.5
 
 
+@pytest.mark.parametrize("lie", [-65504, 65504, np.inf, np.nan])
+@pytest.mark.parametrize("liars", ["sensors", "gateways"])
+@pytest.mark.parametrize("layout", ["full size", "spread", "equal"])
+def test_liars_move_each_rounds_median_by_under_half_a_deviation(layout, liars, lie):
+    """The liars are a fifth of each district, or the gateways of the two largest ones."""
+    fleet = create_fleet(layout)
+    is_liar = np.arange(len(fleet.cells)) % 5 == 0
+    if liars == "gateways":
+        is_liar = np.isin(fleet.districts, np.argsort(fleet.sizes)[-2:])
+    expected, forged = (
+        [median.value for median in fleet.list_medians(flags, lie, turnout=1)]
+        for flags in (np.zeros_like(is_liar), is_liar)
+    )
+    assert forged == pytest.approx(expected, abs=0.5)
+
+
 def test_two_gateways_of_85_percent_of_the_fleet_raise_the_median_by_under_one_deviation():
     assert measure_gateway_shift("uneven", LIE) < 1
 
@@ -220,3 +238,18 @@ def test_any_statistics_give_one_of_them_or_nothing(items):
     values = np.array([items[sensor] for sensor in sensors.tolist()], np.float16)
     median, finite = create_fleet("uneven").combine_values(sensors, values), values[np.isfinite(values)]
     assert median is None if len(finite) < 5 else median.value in finite and 0 <= median.risk <= 1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_bit_patterns_in_any_district_order_give_one_offset_within_its_limits(seed):
+    rng, fleet = np.random.default_rng(seed), create_fleet("spread")
+    voters = {
+        district: np.flatnonzero(fleet.districts == district)[: rng.integers(1, 20)] for district in range(16)
+    }
+    statistics = {key: np.frombuffer(rng.bytes(2 * len(items)), np.float16) for key, items in voters.items()}
+    median, *others = (
+        combine_statistics(RuleConfig(), fleet.cohort.plan, fleet.cells, *arguments)
+        for arguments in product(*((part, dict(reversed(part.items()))) for part in (voters, statistics)))
+    )
+    assert others == [median] * 3
+    assert abs(move_threshold_offset(0.0, median, 0.0, 400)) <= MAX_OFFSET
