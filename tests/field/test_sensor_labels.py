@@ -7,7 +7,25 @@ import pytest
 
 from maskvote.cloud.state import commands
 from maskvote.sensor.clip_import import import_clips
-from tests.field.recording_sensor import RecordingSensor, convert_hour
+from tests.field.recording_sensor import DAY_S, HOUR_S, RecordingSensor, convert_hour
+from tests.field.test_night_counts import step_cloud_clocks
+
+
+def import_range(sensor, first_day, last_day, value):
+    ranges = commands.LabelRanges([convert_hour(24 * first_day)], [convert_hour(24 * last_day + 24)], [value])
+    sensor.run_command(commands.ImportLabels([sensor.machine.name], ranges))
+
+
+def replace_gateway(sensor, index):
+    cluster = sensor.cluster
+    gateway, record = cluster.gateways[index], cluster.log.topology.gateways[index]
+    gateway.generation += 1
+    sensor.run_command(
+        commands.EnrollNode(gateway.name, gateway.generation, record.address, record.client_address)
+    )
+    gateway.kill()
+    gateway.boot()
+    cluster.reconfigure_sensors()
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -18,14 +36,79 @@ def test_a_sensors_labels_become_those_of_the_log(seed, tmp_path, monkeypatch):
     for day in range(10):
         sensor.run_nights("Q", first_day=day)
         (first, last), value = sorted(rng.choices(range(10), k=2)), rng.randrange(3)
-        ranges = commands.LabelRanges([convert_hour(24 * first)], [convert_hour(24 * last + 24)], [value])
-        sensor.run_command(commands.ImportLabels([sensor.machine.name], ranges))
+        import_range(sensor, first, last, value)
         expected[first : last + 1] = [value] * (last + 1 - first)
         if rng.random() < 0.4:
             (machine := rng.choice(sensor.cluster.servers)).kill()
             machine.boot()
             sensor.cluster.scheduler.run_for(8)
     assert list(sensor.fetch_labels(250).values()) == expected
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_labels_survive_a_fault_on_each_day(seed, tmp_path, monkeypatch):
+    rng, mode = random.Random(seed), ("stamps", "scans", "once", "stamps_once")[seed % 4]
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode, seed, max_datagram_bytes=64, max_burst_length=1)
+    expected, errors_s = [0] * 10, (1000, 3 * DAY_S, 400 * DAY_S)
+    for day in range(10):
+        sensor.run_nights("Q", first_day=day)
+        for _ in range(rng.randrange(1, 4)):
+            (first, last), value = sorted(rng.choices(range(10), k=2)), rng.randrange(3)
+            import_range(sensor, first, last, value)
+            expected[first : last + 1] = [value] * (last + 1 - first)
+        fault = rng.choice(["clock", "radio", "radio", "replacement", "empty disk"])
+        if fault == "replacement":
+            replace_gateway(sensor, rng.randrange(2))
+        elif fault == "empty disk":
+            (gateway := sensor.cluster.gateways[rng.randrange(2)]).restore_disk({})
+            gateway.boot()
+        sensor.cluster.scheduler.run_for(5)
+        sensor.cluster.radio.loss_rate = 0.4 * (fault == "radio")
+        sensor.clock_error_s = rng.choice((-1, 1)) * rng.choice(errors_s) * (fault == "clock")
+        sensor.run_wake(24 * day + 9, 24 * day + 15)
+        sensor.cluster.radio.loss_rate = sensor.clock_error_s = 0
+        sensor.run_wake(24 * day + 15, 24 * day + 30)
+    assert list(sensor.fetch_labels(250).values()) == expected
+
+
+@pytest.mark.parametrize("mode", ["stamps", "once"])
+@pytest.mark.parametrize("error_s", [-5 * DAY_S, -HOUR_S, HOUR_S, 5 * DAY_S])
+def test_one_wake_with_a_wrong_clock_moves_no_label(tmp_path, monkeypatch, mode, error_s):
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.run_nights("Q" * 10)
+    import_range(sensor, 0, 4, 2)
+    sensor.clock_error_s = error_s
+    sensor.run_wake(225, 226)
+    sensor.clock_error_s = 0
+    assert list(sensor.fetch_labels(226).values()) == [2] * 5 + [0] * 5
+    import_range(sensor, 0, 4, 0)
+    assert list(sensor.fetch_labels(230).values()) == [0] * 10
+
+
+@pytest.mark.parametrize(
+    "error_s",
+    [
+        26 * HOUR_S,
+        pytest.param(
+            -26 * HOUR_S,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues"),
+        ),
+    ],
+)
+def test_equally_wrong_server_clocks_move_no_label_of_an_earlier_clip(tmp_path, monkeypatch, error_s):
+    """One report arrives while every server's clock is `error_s` ahead."""
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_schedule(dict.fromkeys(range(2, 96, 24), "Q"), [6, 30, 54, 78, 80])
+    expected, report_count = sensor.import_labels(4), len(sensor.list_events("report_acknowledged"))
+    step_cloud_clocks(sensor, error_s)
+    sensor.cluster.scheduler.run_for(150)
+    sensor.clock_error_s = -error_s  # Only the sensor has the right time.
+    sensor.run_wake(-(10**6), 1 - 10**6)  # It skips no time.
+    assert len(sensor.list_events("report_acknowledged")) > report_count
+    step_cloud_clocks(sensor, -error_s)
+    sensor.clock_error_s = 0
+    sensor.cluster.scheduler.run_for(150)
+    assert sensor.fetch_labels(81) == expected
 
 
 @pytest.mark.parametrize("is_imported", [False, True])

@@ -1,6 +1,7 @@
 """Clips in, alarms out, with right clocks."""
 
 import os
+import random
 import shutil
 
 import pytest
@@ -32,7 +33,7 @@ def test_the_third_clip_counts_that_morning_although_the_next_wake_is_at_night(
 
 def test_an_old_clip_neither_hides_a_leak_nor_keeps_its_alarm_open(sensor):
     sensor.write_clip(-960, "Q")
-    sensor.run_nights("LLLQQQ", kept_count=1)
+    sensor.run_nights("LLLQQ", kept_count=1)
     assert sensor.list_states() == ["LEAK", "CLEAR"]
 
 
@@ -65,6 +66,53 @@ def test_a_sensor_that_keeps_few_clips_notices_a_masking_sound(sensor):
     assert sensor.list_states() == ["UNCERTAIN"]
 
 
+def test_a_sensor_that_keeps_one_clip_notices_a_masking_sound(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_nights(["QQQQQ"] * 3 + ["MMMMM"] * 3, kept_count=1)
+    assert sensor.list_states() == ["UNCERTAIN"]
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [
+        "once",
+        pytest.param(
+            "stamps",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues"),
+        ),
+    ],
+)
+def test_a_short_last_night_counts_by_the_next_morning_without_a_further_clip(tmp_path, monkeypatch, mode):
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.run_nights(["QQQQQ"] * 3 + ["L"] * 3, wake_hour=9)
+    for hour in (135, 147):
+        sensor.run_wake(hour, hour + 12)
+    assert sensor.list_states() == ["LEAK"]
+
+
+def draw_nights(rng):
+    nights, usual = [], "Q"
+    for _ in range(22):
+        usual = rng.choice("QLLUM") if rng.random() < 0.3 else usual
+        count = rng.choice([0, 1, 1, 2, 3, 5])
+        nights.append("".join(usual if rng.random() < 0.8 else rng.choice("QL") for _ in range(count)))
+    return nights + ["LLLLL"] * 3
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_alarms_equal_those_of_a_running_sensor_that_keeps_every_clip(seed, tmp_path, monkeypatch):
+    rng = random.Random(seed)
+    nights, mode = draw_nights(rng), ("once", "stamps_once", "scans", "once")[seed]
+    reference = RecordingSensor(tmp_path / "reference", monkeypatch, "stamps", seed)
+    reference.run_nights(nights, wake_hour=9)
+    expected = reference.list_states()
+    options = {"max_datagram_bytes": rng.choice([64, 80, 256])}
+    sensor = RecordingSensor(tmp_path / "other", monkeypatch, mode, seed, **options)
+    # A sensor that has power only for its wakes must find each night's clips.
+    sensor.run_nights(nights, wake_hour=9, kept_count=rng.choice([5, 8] if mode == "once" else [1, 3, 8]))
+    assert sensor.list_states() == expected and expected[-1] == "LEAK"
+
+
 def test_a_growing_or_moved_file_is_one_clip(sensor):
     for index in range(3):
         path = sensor.write_clip(index / 60, "Q", name="recording.wav")
@@ -80,6 +128,7 @@ def test_deleted_clips_are_kept_only_for_a_limited_time(sensor, monkeypatch):
     monkeypatch.setattr(clip_history, "MIN_KEPT_CLIP_COUNT", 4)
     sensor.run_nights("Q" * 25, kept_count=1)
     assert 16 <= len(sensor.process._history.clips.names) <= 18
+    assert (sensor.root / "state" / "scores.csv").read_text().count(".wav") == 1
 
 
 @pytest.mark.parametrize(("nights", "expected"), [("LLLQQQ", ["LEAK", "CLEAR"]), ("QQQLLL", ["LEAK"])])
