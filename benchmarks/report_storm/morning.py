@@ -109,9 +109,8 @@ def run_scenario(cluster, options):
     large = loud[fleet.is_large[loud]]
     print(f"the same for large records: {observers.compute_delays_s(receipts_s, listed_s, large)} s")
     print(f"delay to the webhook: {observers.compute_delays_s(receipts_s, delivered_s, loud)} s")
-    print(
-        f"`alarms acknowledge`: median {np.median(command_times_s):.1f} s, worst {max(command_times_s):.1f} s"
-    )
+    percentiles_s = np.percentile(command_times_s or [np.inf], [50, 100]).round(1)
+    print(f"`alarms acknowledge` (median, maximum): {percentiles_s} s")
     violations = {
         "p99 of the delay": delays_s[1] > observers.MAX_DELAY_S,
         "sensors without a receipt": np.count_nonzero(receipts_s[honest] == 0),

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import numpy as np
 
-from benchmarks.report_storm.cluster import FIRST_PORT, fork_process
+from benchmarks.report_storm.cluster import FIRST_PORT, fork_process, wait_until
 from maskvote.cloud.dispatch.views import EventPage
 from maskvote.errors import StalledError
 
@@ -21,8 +21,8 @@ def create_shared_array(length, dtype=np.float64):
 
 
 def start_event_reader(cluster):
-    """Return the time of the first reply that has each sensor's leak, or 0."""
-    times_s = create_shared_array(cluster.fleet.sensor_count)
+    """Read all earlier events. Return the time of the first reply that has each sensor's leak, or 0."""
+    times_s, has_history = create_shared_array(cluster.fleet.sensor_count), create_shared_array(1, np.bool_)
 
     def read_events():
         client, cursor = cluster.create_client(), None
@@ -32,9 +32,11 @@ def start_event_reader(cluster):
                 for event in page.events:
                     _record_leak(times_s, event.type, event.sensor_id)
                 cursor = page.cursor
+                has_history[0] |= not page.has_more
                 time.sleep(0 if page.has_more else POLL_INTERVAL_S)
 
     fork_process(read_events)
+    wait_until(has_history.any, 900, "the earlier events", interval_s=0.1)
     return times_s
 
 

@@ -235,3 +235,18 @@ def test_a_node_that_ends_during_each_start_blocks_no_other(monkeypatch):
         failing.kill()
         cluster.scheduler.run_for(1)
     assert all(cloud.node.reports.is_current for cloud in cluster.clouds[:2])
+
+
+def test_a_node_that_its_peers_do_not_hear_derives_alarms_and_is_not_current(monkeypatch):
+    """The sessions stay open."""
+    cluster = create_cluster()
+    cloud, send = cluster.clouds[2], cluster.clouds[2].host.transport.send
+    monkeypatch.setattr(
+        cloud.host.transport,
+        "send",
+        lambda peers, message: send([name for name in peers if "cloud" not in name], message),
+    )
+    for _ in range(100):
+        cluster.scheduler.run_for(0.2)
+        assert cloud.node.reports.is_synchronized
+    assert not cloud.node.reports.is_current

@@ -103,7 +103,7 @@ class CatchUp:
         self._is_current = self._was_current = False  # the latter since this node's boot
         self._is_new, self._request_count, self._is_restoring = False, 0, False
         self._tick_s = self._live_peer_s = self._current_leader_s = host.clock.get_time_s()
-        self._current_peer_s = self._takeover_s = -math.inf
+        self._current_peer_s = self._takeover_s = self._resume_s = -math.inf
         self._boot_s, self._live_times_s = self._tick_s, dict[str, float]()  # by peer
 
     @property
@@ -203,8 +203,7 @@ class CatchUp:
                 if message.is_new and self._log.commit_index == 0:
                     self.mark_complete()
             case AbsenceNotice():
-                self._current_peer_s = self._host.clock.get_time_s()
-                self._mark_outdated()
+                self._handle_absence_notice(peer)
             case PassRequest():
                 session.request, session.sent_unflushed_count = message, None
             case PassProgress():
@@ -251,6 +250,16 @@ class CatchUp:
                 if session.is_absence_sent:
                     self._host.send(peer, AbsenceNotice())
 
+    def _handle_absence_notice(self, peer: str) -> None:
+        """If this node has missed the peer too, its clock has run: the peer cannot hear it, or be awaited."""
+        self._check_absence()
+        now_s = self._host.clock.get_time_s()
+        if now_s < max(self._live_times_s.get(peer, self._boot_s), self._resume_s) + MAX_ABSENCE_S / 2:
+            self._current_peer_s = self._resume_s = now_s
+        elif now_s > self._resume_s + CURRENT_PEER_TIMEOUT_S:
+            self._current_peer_s = -math.inf  # `update_state` sets it again for a live peer.
+        self._mark_outdated()
+
     def _await_peer(self, peer: str) -> None:
         self._reconnect_deadlines_s.setdefault(peer, self._host.clock.get_time_s() + RECONNECT_TIMEOUT_S)
 
@@ -264,7 +273,7 @@ class CatchUp:
         is_resumed = now_s > self._tick_s + MAX_ABSENCE_S
         is_isolated = now_s > self._live_peer_s + MAX_ABSENCE_S
         if is_resumed:
-            self._tick_s = self._current_peer_s = now_s  # The sessions need time to open again.
+            self._tick_s = self._current_peer_s = self._resume_s = now_s  # The sessions must open again.
         if is_resumed or is_isolated or self._incarnation != self._log.incarnation_counter:
             self._incarnation, self._live_peer_s = self._log.incarnation_counter, now_s
             self._mark_outdated()
