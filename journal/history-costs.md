@@ -67,6 +67,11 @@ The fleet has 1,000,000 sensors, 10,000,000 events, 10,000,000 label rows and 36
 
 The first run preceded the last changes: the sensor page still ranked every closed alarm, and other reads had built the history's index. The first commands followed the nodes' start-up work at once, and the first closure also archived all command IDs.
 
+With 20,000 open alarms and a short history, `alarms` took at most 1.9 s, of which 0.6 to 1.0 s was the command's start in that run. With 1,000,000 silent alarms it printed all of them in 90 s, beside a test run on the same cores.
+
+Nearly an hour of fuzzing on the code before these changes ended no node: 31 minutes of 14 coverage-guided targets, and 1,300 seeds of `tests.fuzz.extreme_messages` from 4001.
+The targets that run whole nodes are slow under coverage, so `command` had only 710 inputs, and `lying_gateway` 192.
+
 ## What remains
 
 - A commit copies the dictionary of the retained entries' hashes, and a closure copies the table of the closures' labels. A node verifies every entry at its start.
