@@ -43,8 +43,8 @@ def list_planned_waits_s(record):
 def list_change_waits_s(record):
     """Return the (start, end) of each wait after a change in mid-schedule, as cohorts.md allows.
 
-    Only a version that adopts other labels, another fleet or another plan may start one. A command does not
-    restart it.
+    Only a version that adopts other labels, another fleet or another plan may start one, or a rollback that
+    restarts the review with a new teacher. A command does not restart it.
     """
     waits_s, end_s, previous = [], -np.inf, record.states[0]
     for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
@@ -55,6 +55,7 @@ def list_change_waits_s(record):
         )
         names = ("revoked", "labels", "sensor_districts", "cohort_size")
         is_changed = not all(np.array_equal(getattr(previous, name), getattr(state, name)) for name in names)
+        is_changed |= bool(entry.teacher and entry.command and entry.command.action == "rollback")
         if entry.round is not None or time_s >= end_s:
             may_wait = is_changed and previous.cohort_size < len(record.sensor_districts)
             end_s = time_s + may_wait * (record.get_longest_sleep_s(period_s) + next_period_s)

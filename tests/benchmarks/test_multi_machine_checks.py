@@ -588,14 +588,16 @@ def test_round_may_wait_only_as_documented(commands, cohort_size, expected_wait_
     assert bool(progress_checks.check_progress(record)) == is_too_long
 
 
-@pytest.mark.parametrize("has_teacher", [False, True])
-def test_rollback_may_not_wait_for_sleeping_sensors(has_teacher):
+@pytest.mark.parametrize("action", ["rollback", "configure"])
+@pytest.mark.parametrize("teacher_index", [1, 5])
+def test_rollback_may_wait_for_sleeping_sensors_only_if_it_restarts_the_review(action, teacher_index):
+    """The command is entry 5."""
     record = create_record()
     record.cohort_size = 4
-    set_entry(1, teacher=Teacher(1, VERSIONS[1].publication) if has_teacher else None)(record)
-    append_command_version(record, "rollback")
+    append_command_version(record, action)
+    set_entry(teacher_index, teacher=Teacher(1, VERSIONS[1].publication))(record)
     record.events["cloud-0"] += STALL_EVENTS
-    assert progress_checks.check_progress(record)
+    assert bool(progress_checks.check_progress(record)) != ((action, teacher_index) == ("rollback", 5))
 
 
 @pytest.mark.parametrize(("first_datagram_s", "is_stall"), [(25, True), (30, False)])
