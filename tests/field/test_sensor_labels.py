@@ -80,9 +80,11 @@ def test_one_wake_with_a_wrong_clock_moves_no_label(tmp_path, monkeypatch, mode,
     sensor.clock_error_s = error_s
     sensor.run_wake(225, 226)
     sensor.clock_error_s = 0
-    assert list(sensor.fetch_labels(226).values()) == [2] * 5 + [0] * 5
+    sensor.run_wake(226, 227)
+    assert sensor.process._history.get_label_values().tolist() == [2] * 5 + [0] * 5
     import_range(sensor, 0, 4, 0)
-    assert list(sensor.fetch_labels(230).values()) == [0] * 10
+    sensor.run_wake(227)  # One wake after an import suffices.
+    assert sensor.process._history.get_label_values().tolist() == [0] * 10
 
 
 @pytest.mark.parametrize(
