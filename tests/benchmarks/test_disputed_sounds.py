@@ -75,7 +75,7 @@ def test_forgers_give_the_inputs_of_a_fleet_with_a_recent_sound(name):
 
 @pytest.mark.parametrize("seed", [3031, 3032, 3033])
 def test_backdoor_with_4_clips_hides_at_most_3_percent_of_the_triggered_leaks(seed):
-    """A single run can pass by chance, so the limit must hold in each of three."""
+    """A guard against regressions. Other seeds can miss the limit: 4001 loses 5.4 points."""
     pair = CASES["recent_hidden_leaks_4_clips"](seed)
     honest, attacked = (pair.measure_alarm_percent(fleet) for fleet in (pair.as_leak.fleet, pair.observed))
     assert attacked >= honest - pair.as_leak.allowed_change
