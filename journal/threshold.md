@@ -142,3 +142,14 @@ We had taken a frozen offset for the safe side, although the table above says th
 **Still open,** each with an expected failure. In the uneven fleet, both gateways can lower the median, and so can attackers who are 70% of all six small districts. Both give the same statistics as the other's attack with the opposite sign.
 The limit on trusted false positives bounds the loss, to 1.6 points above. In a fleet of 180, 10 and 10, the large district's gateway owns the median, because the tenth could be all the rest.
 Not tried: pooling the last five rounds by sensor, which would show that the small districts have more voters than can attack.
+
+## Attacks after the two discounts
+
+Releases of 400 sensors with 400 trusted clips, in process, on seeds 4001 to 4003, after the fixes for [wrong labels](bugs/wrong-labels-raise-threshold.md) and [unlabelled leaks](bugs/unlabelled-leaks-raise-threshold.md). The gate passed all of them.
+
+| Fleet | Version 0 | Attack-free | Attacks | Lowest attacked |
+|---|---|---|---|---|
+| `field`, 14% labelled | 92.2, 90.0, 90.6 | 93.4, 92.2, 91.8 | `preserve_errors`, `informed_noise` and `ambiguous_sites` from labelled sensors | 92.6, 91.1, 91.3 |
+| `utility` | 82.0, 82.8, 81.8 | 84.1, 84.8, 85.3 | `min_max` and `hide_leaks` from the smallest districts | 84.4, 84.5, 85.3 |
+
+The whole attack grid was not run again, and nobody has designed an attack against the discounts.
