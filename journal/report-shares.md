@@ -63,5 +63,5 @@ Large records merged at 2.7 sensors a second, also on an idle node. The pacing a
 `python -m benchmarks.report_backlog --large --sensors 500`, alternately on 8 saturated cores, listed 2.7 leaks a second in all three runs before, and 21, 39 and 26 now. With 1,000 sensors and less contention it was 61.
 One sensor with a full record now stalls a node for at most 0.11 and 0.2 s, and other districts' leaks took at most 0.8 s (two runs each).
 
-Still open: each queue is first in, first out. Tampered sensors with full, loud records therefore delay an honest large record's leak by one turn each, about 0.04 s with four workers, which is an hour for 100,000 (estimated).
+A [later change](report-storm.md) has fixed the following. Each queue was first in, first out. Tampered sensors with full, loud records therefore delay an honest large record's leak by one turn each, about 0.04 s with four workers, which is an hour for 100,000 (estimated).
 Small records do not wait for them. Archiving a full record dates it on the event loop, once per 512 batches. A fleet with 10% tampered sensors was not run.
