@@ -17,6 +17,9 @@
 
 **Fix.** Cloud nodes and gateways announce the configured value at each session's start and after each change. A gateway without a leader uses the lower one, stores it, and drops it at the next leader's update.
 
+**The first version believed every cloud node.** An independent test started one that had missed the command, and a gateway went back from 1% to 3.6%. Only a node that has caught up since its start now overrules a partner,
+and the lowest value of all cloud nodes counts. Comparing log indexes would not help, since a liar can claim any.
+
 **Cost.** One message of about 12 bytes per session and change. A lying gateway can throttle a partner that reaches no cloud node, until it reaches one.
 
 **Test.** `tests/gateway/test_peer_duty_cycles.py`.

@@ -48,3 +48,18 @@ def test_a_gateway_that_reaches_only_a_follower_adopts_its_duty_cycle_and_not_a_
     assert gateway.intake.leader is None
     gateway.handle_message(cluster.gateways[1].name, DutyCycleLimit(0.001))
     assert list_limits(cluster) == [0.05] * 3
+
+
+def test_a_cloud_node_that_has_not_caught_up_does_not_raise_the_limit_again():
+    cluster = Cluster()
+    configure_duty_cycle(cluster, 0.5)
+    outdated = next(cloud for cloud in cluster.clouds if cloud.node is not cluster.leader)
+    for machine in (outdated, cluster.gateways[0]):
+        machine.kill()
+    configure_duty_cycle(cluster, 0.05)
+    for cloud in cluster.clouds:
+        cloud.kill()
+    for machine in (cluster.gateways[0], outdated):
+        machine.boot()
+        cluster.scheduler.run_for(30)
+        assert list_limits(cluster) == [0.05] * 3

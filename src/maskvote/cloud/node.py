@@ -523,7 +523,8 @@ class CloudNode:
 
     def _announce_duty_cycle(self) -> None:
         radio = self.state.parameters.radio
-        self._duty_cycle_announcer.set_duty_cycle(radio.gateway_duty_cycle if radio else 1.0)
+        duty_cycle = radio.gateway_duty_cycle if radio else 1.0
+        self._duty_cycle_announcer.set_duty_cycle(duty_cycle, self.log.is_caught_up)
 
     def _send_cloud_addresses(self, peers: list[str]) -> None:
         if any(record.generation for record in self.state.topology.clouds):

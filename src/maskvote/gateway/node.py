@@ -103,7 +103,7 @@ class GatewayNode:
             self._send_cloud_records((identity.name,))
             self.intake.reports.handle_session_change(identity.name)
         self._duty_cycle_announcer.handle_connect(identity.name)
-        self._duty_cycles.record_limit(identity.name, 1.0)
+        self._duty_cycles.record_limit(identity.name, messages.DutyCycleLimit(1.0))
         self._update_duty_cycle()
         self._districts.start_exchanges(identity.name, is_new_session=True)
         if identity.name in self._unreachable_partners:
@@ -121,7 +121,7 @@ class GatewayNode:
 
     def handle_message(self, peer: str, message: Any) -> None:
         if isinstance(message, messages.DutyCycleLimit):
-            self._duty_cycles.record_limit(peer, message.duty_cycle)
+            self._duty_cycles.record_limit(peer, message)
             self._update_duty_cycle()
             return
         if peer not in CLOUD_NAMES:

@@ -135,9 +135,13 @@ class StandbyRadioUse(Message, frozen=True, tag=79):
 
 
 class DutyCycleLimit(Message, frozen=True, tag=78):
-    """The configured duty cycle as a cloud node or a partner knows it, for a gateway without a leader."""
+    """The configured duty cycle as a cloud node or a partner knows it, for a gateway without a leader.
+
+    `is_caught_up`: the sender is a cloud node that has caught up since its start, and so lists alarms.
+    """
 
     duty_cycle: Annotated[float, msgspec.Meta(ge=MIN_DUTY_CYCLE, le=1)]
+    is_caught_up: bool = False
 
 
 class CohortPosition(msgspec.Struct, frozen=True, array_like=True):

@@ -11,17 +11,18 @@ class DutyCycleAnnouncer:
     """Invariant: each gateway in the live `peers` was sent the latest value. A session starts with 1."""
 
     def __init__(self, host: Host, peers: Collection[str]) -> None:
-        self._host, self._peers, self._duty_cycle = host, peers, 1.0
+        self._host, self._peers, self._limit = host, peers, DutyCycleLimit(1.0)
 
     def handle_connect(self, peer: str) -> None:
-        if self._duty_cycle < 1:
+        if self._limit.duty_cycle < 1:
             self._send_limit([peer])
 
-    def set_duty_cycle(self, duty_cycle: float) -> None:
-        if duty_cycle != self._duty_cycle:
-            self._duty_cycle = duty_cycle
-            self._send_limit(self._peers)
+    def set_duty_cycle(self, duty_cycle: float, is_caught_up: bool = False) -> None:
+        if (limit := DutyCycleLimit(duty_cycle, is_caught_up)) != self._limit:
+            previous, self._limit = self._limit, limit
+            if min(previous.duty_cycle, duty_cycle) < 1:
+                self._send_limit(self._peers)
 
     def _send_limit(self, peers: Collection[str]) -> None:
         if gateways := [peer for peer in peers if parse_node_name(peer)[0] == "gateway"]:
-            self._host.broadcast(gateways, DutyCycleLimit(self._duty_cycle))
+            self._host.broadcast(gateways, self._limit)
