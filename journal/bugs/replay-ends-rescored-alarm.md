@@ -15,10 +15,11 @@ A node that is behind a backlog could do the same.
 | **If the next night is rescored too, an end also needs the earlier scores** | The record already has them, for the stages |
 
 **Fix.** `is_end_retroactive`. It also applies at the end of a rollout, so the reference model has that rule too.
+The first version missed the earlier scores of a sensor whose key had been rotated since, which the model test found (seed 9323).
 
 **Cost.** An end before the latest night decodes the sensor's record once more.
 
 **Limits.** A record keeps one earlier score, so two later releases that both call those nights quiet still end the alarm in a replay. A replay can also start an alarm by the later scores.
 The restored log does not know whether a discarded release was only staged, so its scores of the latest two nights can end an alarm until the sensor has rescored them.
 
-**Test.** `test_a_restore_of_an_earlier_backup_ends_only_the_alarms_that_had_ended`.
+**Tests.** `test_a_restore_of_an_earlier_backup_ends_only_the_alarms_that_had_ended`, and `test_the_end_of_a_rollout_ends_no_alarm_by_later_scores_of_past_nights`.

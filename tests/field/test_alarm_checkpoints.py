@@ -107,6 +107,21 @@ def test_a_restore_of_an_earlier_backup_ends_only_the_alarms_that_had_ended(
         assert [re.sub(r"r\w+ ", " ", event) for event in cluster.list_history(cloud=cloud)] == expected
 
 
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_the_end_of_a_rollout_ends_no_alarm_by_later_scores_of_past_nights(cluster, is_rotated):
+    """After a key rotation, the record has the earlier scores under another origin."""
+    cluster.start_rollout()
+    for day in (1, 2, 3):
+        cluster.add_night(day, "L")
+    if is_rotated:
+        cluster.rotate_key(0)
+        cluster.wait_until_settled()
+    cluster.rescore_nights(0, "QQL")
+    assert [night[1] > 0 for night in cluster.read_nights(0, 0)[-3:]] == [False, False, True]
+    cluster.set_threshold(0)
+    assert_histories(cluster, ["1 leak"])
+
+
 def test_a_damaged_row_is_repaired(cluster):
     expected = cluster.clouds[0].disk.get(CHECKPOINT_TABLE, 0)
     cluster.clouds[0].damage_row(CHECKPOINT_TABLE, 0)
