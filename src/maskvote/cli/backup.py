@@ -16,7 +16,7 @@ from maskvote.time_format import format_time
 def run_backup_command(
     session: Session, output: Annotated[Path, typer.Argument(help="The file to create.")]
 ) -> None:
-    """Save the log and the sensors' reports. The file holds no key."""
+    """Save the log and the sensors' reports. The file holds no readable key."""
     from maskvote.atomic_files import create_file
     from maskvote.cloud.api.backup_download import download_backup
 
@@ -53,7 +53,7 @@ def run_restore_command(
     ] = False,
     authority: AuthorityOption = None,
 ) -> None:
-    """Publish a backup's training state and release as a new version. No version number is used twice."""
+    """Publish a backup's training state and release under a new, higher version number."""
     from maskvote.cli.recovery import restore_log
     from maskvote.cloud.api.restore_client import open_backup
     from maskvote.cloud.commands.restore import build_restore_command

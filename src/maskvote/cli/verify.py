@@ -15,7 +15,7 @@ def run_verify_command(
         typer.Option(min=0, help="How far the clocks of the recording machines may differ, in seconds."),
     ] = 0.0,
 ) -> None:
-    """Check a run's recorded history against the promises P1 to P4, P6 and P10."""
+    """Check a run's recorded history against the promises P1 to P4, P6, P10 and P13."""
     from maskvote.simulation.history.checker import PROMISES, check_history
     from maskvote.simulation.history.recomputation import MAX_RESOLVED_VOTE_COUNT
     from maskvote.simulation.history.records import HistoryClosed
