@@ -50,10 +50,11 @@ The first three ran on the borrowed machine, and the others on six shared cores 
 | 40,000, with 10% tampered | 1.7; 5.3; 21 s | Nothing lost. The p99 of the large records was 9.5 s |
 | 30,000, rescoring 16 nights | 1.5; 3.0; 3.1 s | Nothing lost |
 | 60,000, after three days without the cloud | 1.6; 3.5; 4.7 s | Nothing lost |
+| 30,000, all silent after three days without radio | 2.9; 5.8; 8.0 s | Nothing lost |
 
 The second and third preceded the last row of changes. With all of 1,000,000 sensors silent, `alarms` took 37 s on six overloaded cores, and did not time out.
 
-With every report deferred and merged by a worker, 2,500 schedules of the deterministic simulation and 12 seeds of the [model test](model-test.md) passed. For 2,300 of them the check of saved reports had to read the deferred table too.
+With every report deferred and merged by a worker, 2,500 schedules of the deterministic simulation and 12 seeds of the [model test](model-test.md) passed. That needed a local change to the check of saved reports, which reads only the records: without it, 11 schedules flagged a report that was deferred.
 
 ## What stands in the way
 
