@@ -9,7 +9,9 @@ CLIP_HOURS = [24 * day + 2 + index / 3 for day in range(1, 4) for index in range
 PLANNED_SLEEP_HOURS = 6
 
 
-def list_misdated_hours(directory, monkeypatch, failed_role, has_real_time_clock):
+def list_misdated_hours(
+    directory, monkeypatch, failed_role, has_real_time_clock, retry_hours=PLANNED_SLEEP_HOURS
+):
     sensor = RecordingSensor(directory, monkeypatch, "stamps_once")
     sensor.run_wake(12, 12 + PLANNED_SLEEP_HOURS)
     sensor.run_wake(18, 18 + PLANNED_SLEEP_HOURS)
@@ -18,7 +20,7 @@ def list_misdated_hours(directory, monkeypatch, failed_role, has_real_time_clock
         machine.kill()
     for hour in CLIP_HOURS:
         sensor.clock_error_s = 0 if has_real_time_clock else -convert_hour(hour)
-        sensor.record_clip(hour, "Q", next_wake_hour=hour + PLANNED_SLEEP_HOURS)
+        sensor.record_clip(hour, "Q", next_wake_hour=hour + retry_hours)
     for machine in machines:
         machine.boot()
     sensor.cluster.scheduler.run_for(30)
@@ -36,6 +38,11 @@ def list_misdated_hours(directory, monkeypatch, failed_role, has_real_time_clock
 )
 def test_early_starts_in_an_outage_keep_their_nights(tmp_path, monkeypatch, failed_role, has_real_time_clock):
     assert list_misdated_hours(tmp_path, monkeypatch, failed_role, has_real_time_clock) == []
+
+
+@pytest.mark.parametrize("retry_hours", [0.2, 0.35])
+def test_starts_long_after_a_planned_retry_keep_their_nights(tmp_path, monkeypatch, retry_hours):
+    assert list_misdated_hours(tmp_path, monkeypatch, "gateways", True, retry_hours) == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")

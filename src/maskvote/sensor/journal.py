@@ -27,7 +27,7 @@ MAX_ENTRY_COUNT = 2**16
 # For the C sensor, which has no kernel ID, these exclude a reset, and a clock that stops without power.
 MIN_RUNNING_CLOCK_S, MIN_CLOCK_ADVANCE_S = 300, 60
 # A wall clock is ignored if it differs less from the planned sleep, or shows a longer one than this.
-MIN_EARLY_START_S, MAX_MEASURED_SLEEP_S = 300, 2 * 86400
+MAX_START_ERROR_S, MAX_MEASURED_SLEEP_S = 300, 2 * 86400
 FIRST_STAMP = Stamp(1, 7 * DAY_MINUTES)  # A clip may be stamped before the sensor first starts.
 
 
@@ -53,7 +53,6 @@ class _JournalRow(msgspec.Struct, array_like=True, gc=False):
     last_scan: Stamp = UNKNOWN_STAMP
     kernel_id: bytes = b""
     wall_offset_s: int | None = None  # of the wall clock from that clock
-    was_start_early: bool = False  # by the wall clock, after a reboot
 
 
 class _LabelRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -195,26 +194,23 @@ class Journal:
         has_advanced = clock_s >= MIN_RUNNING_CLOCK_S and passed_s >= MIN_CLOCK_ADVANCE_S
         if not (is_same_kernel and (has_advanced or (passed_s >= 0 and self._does_wall_clock_agree(row)))):
             sleep_s = row.sleep_s if is_same_kernel else self._measure_sleep_s(row, clock_s)
-            passed_s, row.was_start_early = max(sleep_s, passed_s), sleep_s < row.sleep_s
-        else:
-            row.was_start_early = False
+            passed_s = max(sleep_s, passed_s)
         self._row, self._offset_s = row, row.elapsed_s + passed_s - clock_s
         row.boot, row.kernel_id = row.boot + 1, self._kernel_id
         self.save_counter(0)
 
     def _measure_sleep_s(self, row: _JournalRow, clock_s: int) -> int:
-        """Return the planned sleep, unless a wall clock that has run without power shows an early start.
+        """Return the planned sleep, unless a wall clock that has run without power shows another one.
 
-        A device that has started early does not follow the plan, so its next start may also be late.
         Only stamped clips need this. Plain files carry the wall clock, which the planned sleeps must check.
         """
         sources = (entry.batch.source for entry in reversed(self.entries) if not entry.batch.is_imported)
         if row.wall_offset_s is None or next(sources, None) != BatchSource.STAMPS:
             return row.sleep_s
         elapsed_s = self._read_wall_offset_s() + clock_s - row.wall_offset_s - row.clock_s
-        is_early = elapsed_s < row.sleep_s - MIN_EARLY_START_S
+        is_unplanned = abs(elapsed_s - row.sleep_s) > MAX_START_ERROR_S
         is_plausible = clock_s + MAX_SHUTDOWN_S <= elapsed_s <= MAX_MEASURED_SLEEP_S
-        return elapsed_s if is_plausible and (is_early or row.was_start_early) else row.sleep_s
+        return elapsed_s if is_plausible and is_unplanned else row.sleep_s
 
     def _does_wall_clock_agree(self, row: _JournalRow) -> bool:
         """Whether both clocks have advanced alike since `row` was saved, so that neither has stopped."""
