@@ -153,6 +153,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [The independent promise check](promise-check.md)
 - [Running on separate machines](multi-machine.md)
 - [Code review and fuzzing](code-review.md)
+- [Review of the changed tests](review-of-changed-tests.md)
 - [A walk through the documentation](documentation-walk.md)
 - [The changed rule does not worsen the alarms](refuted-operating-point-regression.md)
 - [Suspected faults of the rounds that break no promise](refuted-round-leads.md)

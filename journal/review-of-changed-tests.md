@@ -1,0 +1,76 @@
+# Review of the changed tests
+
+A test may be replaced only by one as strict. This is an independent review of every assertion, limit, workload, seed and harness that changed after release 0.4.0, and of
+the ports to 0.4.0 that nobody had checked. A verdict rests on reading both versions unless it names a measurement or a mutation. All runs were on two cores of a loaded machine.
+
+## Strictness that was put back
+
+| Test | What was lost | Now |
+|---|---|---|
+| `test_threshold`, moved to `test_threshold_median` | The bar of half a deviation applied to a mean of ten rounds, and no test changed the order of districts | Each round is bounded again; the worst moves by 0.47. A mutant that pairs voters and statistics by dictionary order passed the file, and fails now |
+| `test_sensor_labels`, ported to 0.4.0 | Radio loss, wiped and replaced gateways, a wake with a wrong clock, wrong cloud clocks, and delivery in one wake: the port allowed three | All are back. One case fails, see below |
+| `test_sensor_nights`, ported to 0.4.0 | The comparison with a sensor that keeps every clip, a masking sound with one kept clip, an end after two quiet nights, the rows of `scores.csv`, and a short last night | All are back. The last one failed, see below |
+| The C tests | They skipped without a compiler, CMake, the sanitizers or the Cortex-M tools | With `CI=true` they fail. With an empty `PATH`, 27 tests fail there and skip elsewhere |
+
+The ports had hidden two bugs.
+
+- **A short third night alarmed after 169 hours** if no further clip followed. That is [fixed](bugs/short-night-waits-a-week.md).
+- **A report that arrives while the servers' clocks are behind moves the labels of earlier clips.** With 26 hours for five minutes, the labels 1, 2, 1, 2 of a sensor with `--once` became 1, 0, 0, 1 and stayed so.
+  A running sensor with stamps had 0, 1, 2, 1 until its next report. Clocks that are ahead do no harm, and 0.3.0's test had only those. The fault model excuses only the clips of the wrong period.
+  Probably the early arrival lowers the latest time of all earlier stamps; we did not trace it. `equally_wrong_server_clocks` shows it.
+
+0.3.0 also labelled the clips of days on which most cloud clocks were wrong. That case is now in the fault model, whose two histories hold, so it was not put back.
+
+## Weaker, and accepted
+
+| Test | Change | Why it stays |
+|---|---|---|
+| `test_alarm_ends_wait_for_most`, `test_a_new_release_has_a_provisional_rule`, `test_cloud_time` | A loud leak no longer waits in a rollout, and the time limit is patched away | That is the new promise. `test_rollout_rules` requires that a faint leak waits, and alarms within two longest sleeps, with the product's constant; it fails with 2.5 sleeps |
+| `accepts_small_samples` | Four tests of failovers and restores disable the doubt about a small sample | Their subject is not the verdict. `test_stage_comparison` and `tests/cli/test_stages.py` deploy a release without that patch |
+| `test_stage_comparison`, `tests/cli/test_stages.py` | Better releases wait for approval if a tenth oppose them | Each earlier case is in `test_known_stage_faults` or `test_stages` with its seed and bar, as an expected failure |
+| `staged_fleet.py` | It waits out the earlier poll interval before `retrain` | The product must wait for sensors that still sleep by it. `test_shortened_sleeps` requires that wait, and its end |
+| `test_disk_loss` | The 60 s begin at the round's deadline | A restore with wiped gateways now waits for one longest sleep. The tests bound that wait at 50 s |
+| `test_gateway_scaling` | It compares the largest reply of rows, not their sum | Their number has a constant limit, so a quadratic cost fails one of the two bounds |
+| `firmware/lockstep.py` | The Python sensor has no second clock | The C sensor has none. The sensor's own tests fail if that clock always agrees, or never |
+| `tests/upgrade/test_cluster.py` | It ignores a `silent` row | Confirmed with the fixtures of 0.2.0, 0.3.0 and 0.4.0: the row is `S8-s1`, "no recent recordings", from the midnight after the fixture's last clip. The leak's row must still be the only other one |
+| `test_reply_limit_omits` | An invalid limit is ignored, not refused | A refusal disconnected the sensor for good. The test requires that the earlier limit stays |
+| A weak push, a drift of few leak holders, a rare material's histories | [Other rounds and seeds](bugs/tests-depend-on-rounding.md) | The first keeps its bar as an expected failure. The second is now slower to notice, by four rounds, which no document promises. The third proves a limit, for which one pair suffices |
+| A smooth noise's backdoor | A guard of 6 points replaces the limit of 3, which joins an expected failure | We suspected a regression, and found none. Seeds 911, 4001 and 4002 lose 0, 2 and 3 points with 0.4.0, and 4, 0 and 3 now |
+
+## As strict, or stricter
+
+- `test_attack_grid` keeps every limit of 0.4.0 and adds expected failures. Its guard of 76 is new beside the expected failure at the earlier bar; it has one seed, which gives 76.6 to 77.3 on the machines so far, so another processor could fail it.
+- `test_alarm_lists`, `test_alarm_ids` and `test_actions` expect exact lists, in which a silence is now an alarm of its own and resumes with its ID. A group that is too wide to close no longer forms, and has a new test.
+- `test_alarm_rules`, `test_delivery`, `test_sensor_state`, `random_histories`, the fuzz targets and the mutants follow new interfaces with the same or more assertions.
+- `test_label_failover` has a stronger property than before: any order of the links, and no page ever returns to an earlier one. It fails for each of four mutants of `LabelPageStore.add_pages`.
+- `test_flash_faults` and `test_shares` assert more. The expected failures that left the files of known faults have passing successors. One changed its expectation: a sensor of 0.3.0 stays `silent`, and its note names the cause.
+- The independent checker allows a rollback's wait only if it restarts a review, and plants the other cases as violations.
+- The deterministic simulation only gains faults and checks. The deleted restore test of `test_replication` moved with its assertions, and the deleted check of `initial_mask_bias` went with that setting.
+- The ports of `test_cloud_time`, `test_forged_time` and `test_restarts` keep their cases, or those are in `test_wrong_clocks`, `clock_scenarios` and the sensor's tests of reports.
+
+## Tests that had been made to pass
+
+**The week on real nodes.** Only its harness changed after it failed. Three instrumented runs kept the missed wakes, and started at 22:00, 01:00 and 02:30. They showed no fault of the product.
+
+| Change | Finding |
+|---|---|
+| It starts in the evening | From 01:00, 44 sensors lack the label of a clip that the harness dated an hour into the future, and 5 that of one later clip. No label is wrong. From 02:30, none is missing |
+| It waits for the silent sensors | They are listed 0.1 to 2.9 s later. The sweeps follow real timers, while the harness passes a day in seconds |
+| No wake is missed on the last day | With missed wakes, the runs from 22:00 and 02:30 lack no label. A label takes up to three wakes there, since the harness's hours outrun the nodes' timers, and a sensor that misses 40% of them can have fewer. `test_one_wake_with_a_wrong_clock` now requires a single wake |
+| It overrules the gate, and approves a stage | The gate passed both releases in all three runs, but they are about equally accurate, so real timers can decide. The stage rightly waits in each: 7 to 20% of its sensors have a labelled leak |
+
+None can be put back without making the test depend on timing.
+
+**`wiped_with_votes_in_flight`** showed a fault of the product, which was fixed there. By unicast, the commit before 5df85ff3 counts 512 of 516 votes in the round after the failover, in three of three runs, and that commit counts 516.
+The plan had [omitted an adopted voter's airtime](duty-cycle.md#voters-without-airtime), so its period was 880 s in place of 1,180. By broadcast both count 516.
+
+**`backdoor_with_4_clips`** is tuned. Its limit is 3 points, and the new seeds 4001 to 4003 lose 5.4, 0.2 and −3.0. That is within the [noise of one pair of runs](bugs/hiding-backdoors.md). It is a guard on its three seeds, and the README's row on backdoors covers that loss.
+
+**The stages' fixed sample** removes only the chance of the draw, which `test_stage_comparison` measures over 200 seeds.
+
+**The limit on rounding** holds at 600, 1,000, 2,000 and 3,000 steps here: distillation changes 0.50, 0.62, 0.57 and 0.56 times as many decisions as nearest rounding, against a limit of 0.75.
+
+**A retrain that exposes secret clips** has a script that can no longer fail, because the reported accuracy equals that of neither half of the clips. `test_no_sequence_of_edits_makes_a_shared_clip_secret` covers the case, and fails
+if the roles follow the clips' positions again.
+
+**Honest suspects after each retrain.** Its script had never finished. It now ran all 12 schedules on 85cd8f9f, and listed the 3 tampered sensors and no honest one after each.
