@@ -1,8 +1,10 @@
 import asyncio
+import errno
 import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 import psutil
@@ -92,5 +94,56 @@ def test_stopped_worker_is_replaced_while_a_large_job_is_sent(monkeypatch, is_ca
         finally:
             if process.is_running():
                 process.kill()
+
+    uvloop.run(run_jobs())
+
+
+def block_once(marker):
+    if not marker.exists():
+        marker.touch()
+        threading.Event().wait()
+    return os.getpid()
+
+
+def compute_for(cpu_time_s):
+    end_s = time.process_time() + cpu_time_s
+    while time.process_time() < end_s:
+        pass
+    return os.getpid()
+
+
+@pytest.mark.parametrize("fault", ["stopped", "deadlocked", None])
+def test_only_a_worker_that_uses_no_cpu_time_is_replaced(monkeypatch, tmp_path, fault):
+    async def run_jobs():
+        worker = ProcessWorker()
+        process = psutil.Process(await submit_job(worker, compute_for, 0))
+        monkeypatch.setattr("maskvote.runtime.worker.IDLE_TIMEOUT_S", 2.0, raising=False)
+        if fault == "stopped":
+            process.suspend()
+        job = (
+            (block_once, tmp_path / "marker") if fault == "deadlocked" else (compute_for, 0 if fault else 2.5)
+        )
+        try:
+            async with asyncio.timeout(120):
+                assert (await submit_job(worker, *job) == process.pid) == (fault is None)
+        finally:
+            if process.is_running():
+                process.kill()
+
+    uvloop.run(run_jobs())
+
+
+@pytest.mark.parametrize("method", ["kill", "wait"])
+def test_worker_runs_jobs_after_an_error_in_stopping_its_process(monkeypatch, method):
+    def raise_error(*_):
+        raise OSError(errno.EINVAL, "invalid argument")
+
+    async def run_jobs():
+        worker = ProcessWorker()
+        first_id = await submit_job(worker, os.getpid)
+        monkeypatch.setattr(subprocess.Popen, method, raise_error)
+        worker.stop_process()
+        async with asyncio.timeout(60):
+            assert await submit_job(worker, os.getpid) != first_id
 
     uvloop.run(run_jobs())

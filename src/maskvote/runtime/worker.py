@@ -15,10 +15,13 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any
 
 MAX_ATTEMPT_COUNT = 3
 JOB_TIMEOUT_S = 1800.0
+# A job only computes, so a process that uses no CPU time for this long is stopped or deadlocked.
+IDLE_TIMEOUT_S = 20.0
 POLL_INTERVAL_S = 0.1
 EXIT_TIMEOUT_S = 5.0  # SIGKILL does not end an uninterruptible wait.
 NICENESS = 5  # The node's own process has priority on a shared core.
@@ -111,47 +114,75 @@ class ProcessWorker:
     def _exchange_messages(self, job: _Job) -> bytes:
         if self._child is None:
             self._child = _start_child()
-        channel = self._child[1]
-        with _limit_exchange(channel, job):
+        process, channel = self._child
+        with _limit_exchange(process.pid, channel, job):
             channel.send_bytes(job.request)
             return channel.recv_bytes()
 
     def _stop_child(self) -> int | None:
+        """Return the exit status, if known. It raises nothing, since the dispatch thread must outlive it."""
         if self._child is None:
             return None
         (process, channel), self._child = self._child, None
-        process.kill()
-        channel.close()
-        with contextlib.suppress(subprocess.TimeoutExpired):
+        try:
+            with channel:  # The process also exits when its channel closes.
+                process.kill()
             process.wait(EXIT_TIMEOUT_S)
+        except Exception as error:
+            logger.warning("worker process %d may not have ended: %r", process.pid, error)
         return process.returncode
 
 
-@contextlib.contextmanager
-def _limit_exchange(channel: Connection, job: _Job) -> Iterator[None]:
-    """Interrupt any read or write of `channel` with TimeoutError after JOB_TIMEOUT_S or a cancellation."""
-    finished, interrupted = threading.Event(), threading.Event()
+def _read_cpu_ticks(process_id: int) -> int | None:
+    """Return the user and system time of all threads, or None on a system without /proc."""
+    try:
+        fields = Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return None
+    return int(fields[11]) + int(fields[12])  # utime and stime in proc(5)
 
-    def watch_job() -> None:
-        # Counting intervals, not seconds, lets a job outlast a pause of the whole machine.
-        for _ in range(round(JOB_TIMEOUT_S / POLL_INTERVAL_S)):
-            if finished.wait(POLL_INTERVAL_S):
-                return
-            if job.is_cancelled:
-                break
-        interrupted.set()
+
+def _watch_job(process_id: int, job: _Job, finished: threading.Event) -> str | None:
+    """Return the reason to interrupt `job`, or None once `finished` is set.
+
+    Counting intervals, not seconds, lets a job outlast a pause of the whole machine.
+    """
+    cpu_ticks, idle_interval_count = None, 0
+    for _ in range(round(JOB_TIMEOUT_S / POLL_INTERVAL_S)):
+        if finished.wait(POLL_INTERVAL_S):
+            return None
+        if job.is_cancelled:
+            return "the job was cancelled"
+        previous_ticks, cpu_ticks = cpu_ticks, _read_cpu_ticks(process_id)
+        is_idle = cpu_ticks is not None and cpu_ticks == previous_ticks
+        idle_interval_count = idle_interval_count + 1 if is_idle else 0
+        if idle_interval_count >= IDLE_TIMEOUT_S / POLL_INTERVAL_S:
+            return f"the process used no CPU time for {IDLE_TIMEOUT_S} s"
+    return f"no result within {JOB_TIMEOUT_S} s"
+
+
+@contextlib.contextmanager
+def _limit_exchange(process_id: int, channel: Connection, job: _Job) -> Iterator[None]:
+    """Interrupt any read or write of `channel` with TimeoutError once `_watch_job` returns a reason."""
+    finished = threading.Event()
+    reason: str | None = None
+
+    def interrupt_exchange() -> None:
+        nonlocal reason
+        if (reason := _watch_job(process_id, job, finished)) is None:
+            return
         with contextlib.suppress(OSError), socket.socket(fileno=os.dup(channel.fileno())) as connection:
             connection.shutdown(socket.SHUT_RDWR)
 
-    watchdog = threading.Thread(target=watch_job, daemon=True)
+    watchdog = threading.Thread(target=interrupt_exchange, daemon=True)
     watchdog.start()
     try:
         yield
     finally:
         finished.set()
         watchdog.join()
-        if interrupted.is_set():
-            raise TimeoutError(f"no result within {JOB_TIMEOUT_S} s")
+        if reason is not None:
+            raise TimeoutError(reason)
 
 
 def _start_child() -> tuple[subprocess.Popen[bytes], Connection]:
