@@ -1,4 +1,4 @@
-"""Commands, rounds and radio limits in rare cases. README.md#known-issues has the open ones."""
+"""Commands and radio limits in rare cases."""
 
 import asyncio
 
@@ -19,12 +19,8 @@ from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.runtime.migrations import migrate_table
 from maskvote.training.plan_radio import RadioSettings
 from tests.cloud.cluster_harness import Cluster
-from tests.cloud.test_report_pass import CONFIG, Ring
 from tests.field.alarm_harness import AlarmCluster
 from tests.reports.report_harness import restart_machines
-
-REASON = "README.md#known-issues"
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 
 # What release 0.3.0 logs for `configure --false-alarms-per-1000 1 --command-id configure-1`
 CONFIGURE_RECORD_0_3_0 = CommandRecord(
@@ -41,15 +37,6 @@ def test_a_configure_command_of_0_3_0_can_be_repeated_with_its_id():
     assert writes._is_same_command(CONFIGURE_RECORD_0_3_0, build_command_record(FIRST_OPERATOR, request))
     request = replace(request, command=commands.Configure(false_alarms_per_1000=1.0, stages="never"))
     assert not writes._is_same_command(CONFIGURE_RECORD_0_3_0, build_command_record(FIRST_OPERATOR, request))
-
-
-@known_issue
-def test_a_silent_gateway_is_replaced_by_its_standby_in_a_pass_without_votes():
-    ring = Ring()
-    for district in range(4):
-        ring.send_report(district, district, voter_count=0)
-    ring.clock.advance_time(2 * CONFIG.report_timeout_s)
-    assert (4, 0) in ring.requests
 
 
 def test_status_keeps_a_restarted_gateways_airtime_or_calls_it_partial(monkeypatch):

@@ -237,3 +237,20 @@ def test_overdue_quorum_adds_no_request_to_a_slow_backhaul():
     ring.send_primary_reports(range(4))
     ring.clock.advance_time(1.6)
     assert (ring.events, len(ring.requests)) == (["stall"], 5)
+
+
+def test_a_silent_gateway_is_replaced_by_its_standby_in_a_pass_without_votes():
+    ring = Ring()
+    for district in range(4):
+        ring.send_report(district, district, voter_count=0)
+    ring.clock.advance_time(2 * CONFIG.report_timeout_s)
+    assert (4, 0) in ring.requests
+    assert ring.events == []
+
+
+def test_a_pass_without_votes_asks_no_standby_early_on_a_slow_backhaul():
+    ring = Ring(is_slow=True)
+    for district in range(4):
+        ring.send_report(district, district, voter_count=0)
+    ring.clock.advance_time(2 * CONFIG.report_timeout_s)
+    assert (len(ring.requests), ring.events) == (5, [])

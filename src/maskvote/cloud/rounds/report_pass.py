@@ -110,6 +110,7 @@ class ReportPass(Generic[ContentT]):
         self._signer_counts: Counter[int] = Counter()
         self._spare_gateways, self._is_awaiting_redial = spare_gateways, is_awaiting_redial
         self._redial_timer: Timer | None = None
+        self._overdue_timer: Timer | None = None
         self.spare_signers: dict[int, int] = {}  # the district that each has reported
         self._asked: dict[tuple[int, int], float] = {}  # in seconds since the start
         self._outstanding: set[tuple[int, int]] = set()
@@ -197,6 +198,7 @@ class ReportPass(Generic[ContentT]):
         if not self._has_votes and not self._has_quorum_timers:
             # An empty answer is short, so it says little about how long a report takes on this backhaul.
             self._postpone_stall(self._config.link_timeout_s)
+            self._start_overdue_timer()
         self._advance_district(district)
         self._check_progress()
 
@@ -339,11 +341,20 @@ class ReportPass(Generic[ContentT]):
         if remaining_s > 1e-3:
             self._timers.append(self._clock.call_later(remaining_s, self._check_stall))
             return
-        # The quorum may need the votes of a primary that is silent, but keeps its session until the timeout.
+        self._hedge_overdue_requests()
+        self._on_stall()
+
+    def _start_overdue_timer(self) -> None:
+        """Asking a standby loses nothing, so it does not wait for the stall, which delays the round."""
+        if self._overdue_timer is None and not self.is_suspended:
+            timeout_s = self._get_timeout_s(self._get_elapsed_s())
+            self._overdue_timer = self._clock.call_later(timeout_s, self._hedge_overdue_requests)
+
+    def _hedge_overdue_requests(self) -> None:
+        """The quorum may need the votes of a silent primary, which keeps its session until the timeout."""
         self._is_overdue = not self._transfers.is_backhaul_slow()
         for district in sorted(self._open_districts):
             self._advance_district(district)
-        self._on_stall()
 
     def _hedge_requests(self) -> None:
         self._is_hedged = True
@@ -368,3 +379,6 @@ class ReportPass(Generic[ContentT]):
         for timer in self._timers:
             timer.cancel()
         self._timers.clear()
+        if self._overdue_timer is not None:
+            self._overdue_timer.cancel()
+        self._overdue_timer = None
