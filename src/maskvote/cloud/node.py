@@ -295,6 +295,8 @@ class CloudNode:
                 self._heartbeats.handle_heartbeat(peer, message)
             case messages.CommitNotice():
                 self._publisher.commit_window.handle_notice(message)
+            case messages.RoundSchedule():
+                self._publisher.handle_schedule(index, message)
             case messages.GatewayState():
                 self.recoverer.cohort_positions.setdefault(index, message.cohort_position)
                 self.recoverer.max_sleeps_s[index] = message.max_sleep_s

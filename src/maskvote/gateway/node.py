@@ -171,6 +171,8 @@ class GatewayNode:
             case _:
                 if peer in self._uninformed_clouds:  # It may be about to lead, and then needs the deadline.
                     self._finish_update()
+                elif isinstance(message, WitnessAccept) and peer != self.intake.leader:
+                    self._send_schedule(peer)
                 self._witness.handle_message(peer, message)
 
     def get_gauges(self) -> dict[str, float]:
@@ -409,8 +411,16 @@ class GatewayNode:
             if (use := self.intake.radio_meter.use) != previous_use:
                 self.host.broadcast(CLOUD_NAMES, messages.RadioReport(use))
 
-    def _send_state(self, clouds: tuple[str, ...], position: messages.CohortPosition | None = None) -> None:
+    def _build_schedule(self) -> messages.RoundSchedule | None:
         schedule = self.intake.schedule
+        return None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s())
+
+    def _send_schedule(self, cloud: str) -> None:
+        """A candidate that has read the last countdown late would otherwise delay the round by that time."""
+        if (schedule := self._build_schedule()) is not None:
+            self.host.send(cloud, schedule)
+
+    def _send_state(self, clouds: tuple[str, ...], position: messages.CohortPosition | None = None) -> None:
         partners = sorted(parse_node_name(name)[1] for name in self._unreachable_partners)
         state = messages.GatewayState(
             self._held.key.round_number - 1,
@@ -419,7 +429,7 @@ class GatewayNode:
             self.is_serving,
             self.intake.radio_meter.use,
             messages.get_release_key(self._held.release),
-            None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s()),
+            self._build_schedule(),
             self.intake.leader,
             position,
             review_keys=self._held.review.keys,

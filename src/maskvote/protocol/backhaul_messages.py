@@ -228,6 +228,7 @@ class RoundSchedule(Message, frozen=True, tag=51):
     """The deadline is relative, so that a gateway's wall clock does not matter.
 
     `is_release_pending`: the cloud is computing a release, which takes seconds.
+    A gateway sends its own before it answers the ballot of a node that is not its leader.
     """
 
     round_number: int
@@ -525,6 +526,7 @@ CloudToGatewayMessage = (
 GatewayToCloudMessage = (
     WitnessReply
     | GatewayState
+    | RoundSchedule
     | CloudAddresses
     | RadioReport
     | LineProbeReceipt

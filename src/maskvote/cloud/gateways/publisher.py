@@ -223,6 +223,9 @@ class Publisher:
         if precompute_round(self._state):
             get_district_cohorts(self._state)
 
+    def handle_schedule(self, gateway: int, schedule: RoundSchedule) -> None:
+        self.sessions[gateway].deadline = read_deadline(self._host, schedule)
+
     def handle_state(self, gateway: int, state: GatewayState) -> None:
         session, was_available = self.sessions[gateway], self.is_available(gateway)
         was_responsive = self.is_responsive(gateway)
