@@ -19,6 +19,7 @@ from maskvote.cloud.state.cohort_parts import (
 )
 from maskvote.cloud.state.early_start import NEXT_COHORT_PART
 from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.next_cohort import NextCohort
 from maskvote.training.cohort import (
     STRATUM_COUNT,
@@ -119,3 +120,20 @@ def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]
         return plan_cohort_parts(inputs, key_index).get_parts()
     updated = update_cohort_parts(CohortParts(stored, cohort.progress), inputs)
     return {PROGRESS_PART: cohort.progress} if updated.stored is stored else updated.get_parts()
+
+
+def has_outdated_poll_interval(state: ClusterState) -> bool:
+    """Return whether a new plan would extend the poll interval. That of 0.3.0 has no room for a failover."""
+
+    def compare_intervals() -> bool:
+        stored, parameters, fleet = state.read_part(PLAN_PART, StoredPlan), state.parameters, state.fleet
+        inputs = CohortInputs(parameters, fleet, state.topology, state.version.publication.step)
+        if inputs.compute_digest() == stored.inputs_digest:  # A new version would keep this plan.
+            return False
+        planner = create_planner(parameters.settings, parameters.radio, fleet, state.topology.districts)
+        return stored.plan.poll_interval_s < planner.rollout.compute_poll_interval_s(
+            parameters.round_period_s
+        )
+
+    part_names = [PLAN_PART, "parameters", "fleet", "topology", "version"]
+    return state.compute_cached("has_outdated_poll_interval", part_names, compare_intervals)
