@@ -53,7 +53,14 @@
 #if defined(WITHOUT_WITNESSED_INDEX)
 #define MIN_NUMBER ((MAX(entry_index[backup], cloud_index) >> 3) + 2)
 #else
-#define MIN_NUMBER ((MAX(entry_index[highest], cloud_index) >> 3) + 2)
+#define MIN_NUMBER ((MAX(entry_index[highest], cloud_index) >> 3) + (IS_INDEX_UNUSED -> 1 : 2))
+#endif
+
+/* A restore that its running proposer has not committed leaves its index to the next one. */
+#ifdef WITHOUT_RUNNING_PROPOSER
+#define IS_INDEX_UNUSED (entry_index[highest] > 0 && (entry_index[highest] & 7) == 0)
+#else
+#define IS_INDEX_UNUSED (is_abandoned && entry_index[highest] <= cloud_index)
 #endif
 
 byte entry_index[HEADERS + 2], witnesses[HEADERS + 2];
@@ -72,7 +79,7 @@ byte issued = 1, usable = 2, cloud_index, number;
  * highest index of any answer. */
 byte listed[5], acknowledged, learned, heard;
 byte hidden_sets, blank;
-bool has_overridden, is_partial, is_proposed;
+bool has_overridden, is_partial, is_proposed, is_abandoned;
 
 #ifdef REPLACED_KEY
 /* Bit h of `naming` is set if header h names the replacement. */
@@ -101,7 +108,7 @@ byte revoked[HEADERS + 2], unknown_start[HEADERS + 2], unknown_stop[HEADERS + 2]
 inline sign_header(new_index, slot_sets, next_set) {
     count++;
     entry_index[count] = new_index; witnesses[count] = slot_sets; next_witnesses[count] = next_set;
-    cloud_index = entry_index[count]
+    cloud_index = entry_index[count]; is_abandoned = false
 }
 
 /* The latest header continues the state of header `parent`. */
@@ -150,7 +157,7 @@ inline run_phase_2() {
 }
 
 inline lose_cloud_disks() {
-    is_running = false; cloud_index = 0;
+    is_running = false; cloud_index = 0; is_abandoned = false;
 #ifndef WITHOUT_BOOT_IDS
     usable = 0
 #endif
@@ -333,7 +340,7 @@ active proctype cloud() {
     /* Many sets of answers give the same header. Spin stores this state, and so explores its phase 2 once. */
     atomic {
         if
-        :: is_proposed -> is_proposed = false; run_phase_2(); highest = 0
+        :: is_proposed -> is_proposed = false; run_phase_2(); highest = 0; is_abandoned = !is_running
         :: else
         fi
     }

@@ -13,6 +13,11 @@ that set. A lying gateway can attach the new set to an old header, though, and s
 
 **Failed attempt.** Without those witnesses, the model checker found a second restore that never hears of the first, and goes back below its index.
 
-**Still open.** Such a forged header can name witnesses that do not exist. The restore then waits until the lying gateway is disconnected, unless a quorum of the gateways shows the key's replacement (`test_a_forged_header_with_invented_witnesses_does_not_block_a_restore`).
+**Invented witnesses.** Such a forged header can name witnesses that do not exist, and the restore then waited until the lying gateway was disconnected, unless a quorum showed the key's replacement.
+One gateway's word was not enough, because no signature tied a key set to a header. A header now signs the generation of the key set that its signer had committed. The replaced key has no true header above such a one,
+so a single copy disproves the forgery. Signing the key set that a restore has only learned from the operator would prove nothing: its first header has index 0.
+The model is unchanged, since the rule ignores only headers that no cloud node has signed. It costs one byte per header.
 
-**Tests.** `test_header_of_a_replaced_key_does_not_count`; `FORGED_HEADER` and `HIDDEN_HEADER` in `spec/restore.pml`.
+If no gateway that answers has a header from after the replacement, the forged one equals a true header of a log that had other gateways, and the restore must wait for those.
+
+**Tests.** `test_header_of_a_replaced_key_does_not_count`, `test_a_forged_header_with_invented_witnesses_does_not_block_a_restore`; `FORGED_HEADER` and `HIDDEN_HEADER` in `spec/restore.pml`.

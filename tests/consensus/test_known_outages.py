@@ -1,4 +1,4 @@
-"""Restores and reads that fail after rare combinations of faults (README.md#known-issues)."""
+"""Restores and reads after rare combinations of faults. README.md#known-issues has the open ones."""
 
 import pytest
 
@@ -35,7 +35,6 @@ def test_an_authority_that_lacks_two_restores_repeats_no_index():
     assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > last_index
 
 
-@known_issue
 def test_a_forged_header_with_invented_witnesses_does_not_block_a_restore():
     """The header names gateways 8 to 15, of 5. Only gateways 1 and 2 know that its key was replaced."""
     cluster, backup = create_cluster_with_backup()

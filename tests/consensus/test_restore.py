@@ -465,7 +465,34 @@ def test_ordinary_ballot_does_not_finish_an_interrupted_restore():
     cluster.run_only_gateways(range(5))
     cluster.run_for(10)
     assert max(cluster.committed) == 3 and "repeat the restore" in cluster.clouds[1].node.get_wait_reason()
-    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == THIRD_INDEX
+    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == SECOND_INDEX
+    assert read_records(cluster)[-1] == b"restored" and b"interrupted" not in read_records(cluster)
+
+
+@pytest.mark.parametrize("restarted_node", [None, 0, 2])
+def test_interrupted_restores_use_no_index_range_unless_a_cloud_node_restarts(restarted_node):
+    cluster, backup = create_cluster_with_backup()
+    cluster.wipe_clouds()
+    for _ in range(3):
+        interrupt_restore(cluster, backup)
+    if restarted_node is not None:
+        cluster.clouds[restarted_node].kill()
+        cluster.clouds[restarted_node].boot()
+    cluster.run_only_gateways(range(5))
+    index = cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup)
+    assert index == (SECOND_INDEX if restarted_node is None else THIRD_INDEX)
+    assert cluster.commit(b"after") == index + 1
+    cluster.wait_for_agreement()
+
+
+def test_outdated_authority_repeats_no_index_of_a_restore_whose_proposer_is_gone():
+    cluster, backup = create_cluster_with_backup()
+    copied_incarnation = cluster.authority.last
+    cluster.wipe_clouds()
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == SECOND_INDEX
+    cluster.wipe_clouds()
+    cluster.authority.last = copied_incarnation
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == THIRD_INDEX
 
 
 def test_incarnation_outranks_the_headers_of_interrupted_restores():

@@ -156,6 +156,7 @@ class Proposer:
             witnesses,
             next_witnesses,
             replaced_key=manifest.replaced_key,
+            key_generation=read_membership(storage.committed, storage.parts)[1].generation,
         )
 
     def _request_witnesses(self, entry: Entry) -> None:

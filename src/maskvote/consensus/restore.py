@@ -9,17 +9,19 @@ only once all have answered, or are overridden. All are blank if no node has see
 
 The entry has the backup's state, or an old disk's if that is newer, with the newest cloud keys and
 revocations. A restore also enrolls the later keys of the running cloud nodes. A header that a replaced cloud
-key signed never raises the incarnation, and its witnesses are required only until a quorum shows the
-replacement.
+key signed never raises the incarnation, and its witnesses are required only until a quorum, or a header of
+a current key, shows the replacement.
 
 The authority stores its last certificate in `incarnation.json` before it hands it out, and never signs a
 number twice. The cloud nodes also demand a number above the backup's, and a first index over 2**23 above
 every index in the backup, on their disks and at the gateways that answer. If all of those lack the last
 restore, the age outranks its entries. At least 127 restores fit in 32 bits. They ask for the certificate only
-once they could propose, so a restore that lacks nodes uses no number.
+once they could propose, so a restore that lacks nodes uses no number. Nor does one whose entry fails to
+commit, unless a cloud node restarts before the next attempt.
 """
 
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 
@@ -70,6 +72,10 @@ class LogIntactError(InputError):
             f"a cloud node holds entry {index}, so the log has lost nothing; no restore is needed. To "
             "discard that log, start the cloud nodes with empty state directories"
         )
+
+
+def _is_key_replaced(key_set: KeySet, signer: int, later: KeySet) -> bool:
+    return later.generation > key_set.generation and key_set.public_keys[signer] not in later.public_keys
 
 
 class RestoreProposer(RecoveryProposer):
@@ -136,17 +142,23 @@ class RestoreProposer(RecoveryProposer):
         ]
 
     def _list_replaced_key_headers(self, last: Header) -> list[Header]:
-        """Those above `last` are true if a gateway has lied, unless a quorum shows the key's replacement."""
+        """Those above `last` may be true, since a gateway can attach a newer key set to an old header.
+
+        They are forged if a quorum shows the key's replacement, or a current key has signed that it was
+        committed: the replaced key has no true header above that signer's.
+        """
         headers, members = [], decode_members(self._list_witness_sets(last)[-1])
+        current_headers = self._list_current_key_headers() if self._highest_headers else []
+        committed_sets = [
+            key_set
+            for (key_set, _), header in self._highest_headers.items()
+            if header.key_generation == key_set.generation and header in current_headers
+        ]
         for (key_set, signer), header in self._highest_headers.items():
-            if header.get_rank() <= last.get_rank():
+            is_replaced_by = partial(_is_key_replaced, key_set, signer)
+            if header.get_rank() <= last.get_rank() or any(map(is_replaced_by, committed_sets)):
                 continue
-            refusers = [
-                name
-                for name, held in self._witness_key_sets.items()
-                if held.generation > key_set.generation
-                and key_set.public_keys[signer] not in held.public_keys
-            ]
+            refusers = [name for name, held in self._witness_key_sets.items() if is_replaced_by(held)]
             if not has_quorum(refusers, members):
                 headers.append(header)
         return headers
@@ -195,11 +207,21 @@ class RestoreProposer(RecoveryProposer):
             raise LogIntactError(entry.index)
         return self._handle_missing_entry(self._backup_header)
 
+    def _is_abandoned_restore(self, header: Header) -> bool:
+        """Return whether `header` was never committed and never will be, so that its index is unused.
+
+        Only its own ballot can commit a restore. That process has promised this ballot, has forgotten
+        nothing, and has no later commit than this node, or phase 1 would not have ended.
+        """
+        is_uncommitted = header.is_restore and header.index > self._storage.committed.index
+        return is_uncommitted and header.ballot.boot_id in self._boot_ids
+
     def _handle_missing_entry(self, header: Header) -> bool:
         """Propose the incarnation's first entry. It follows the backup, or an old disk that is newer."""
         saved, storage = self._backup.snapshot, self._storage
         base = saved if storage.snapshot.has_lost_entries(saved) else storage.snapshot
-        previous, min_index = base.manifest, max(header.index, base.head.index) + MIN_INDEX_GAP
+        gap = 0 if self._is_abandoned_restore(header) else MIN_INDEX_GAP
+        previous, min_index = base.manifest, max(header.index + gap, base.head.index + MIN_INDEX_GAP)
         required = Incarnation(previous.incarnation_number + 1, saved.head.hash, self._boot_ids, min_index)
         signed = verify_incarnation(self._context.anchor, self._recovery.incarnation, required)
         if base is saved and not self._store_backup():

@@ -39,6 +39,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     `restore_ballot` is that of the last restore. `witnesses` are the sets whose quorums decide the slot,
     or none if the entry is committed, and `next_witnesses` decide the next slot. A header that release 0.1
     stored has the defaults. `replaced_key` is the last gateway that got a new key, and its generation.
+    `key_generation` is that of the key set which the signer had committed, or 0 up to release 0.4.
     """
 
     index: Natural
@@ -49,6 +50,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     next_witnesses: GatewayBitmap = b""
     legacy_tag: LegacyTag = b""
     replaced_key: tuple[Natural, Natural] | None = None
+    key_generation: Natural = 0
 
     @property
     def is_restore(self) -> bool:
@@ -73,8 +75,10 @@ def get_header_content(cluster_id: bytes, header: Header) -> bytes:
     if header == Header(header.index, ballot, header.entry_hash):
         return b"maskvote header 1" + content
     extension: tuple[object, ...] = (header.restore_ballot, header.witnesses, header.next_witnesses)
-    if header.legacy_tag or header.replaced_key:
+    if header.legacy_tag or header.replaced_key or header.key_generation:
         extension += (header.legacy_tag, header.replaced_key)
+    if header.key_generation:
+        extension += (header.key_generation,)
     return b"maskvote header 2" + content + msgspec.msgpack.encode(extension)
 
 
