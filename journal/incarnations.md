@@ -73,3 +73,7 @@ All cloud disks and the answering gateways' disks are lost, and neither the back
 The numbers can repeat, and sensors refuse them, in three cases. If the clock returns to that restore's time, the inputs are that restore's, and so is the answer. If the lost log was faster than the rate, no input differs from a slow one's.
 If both lack two restores, the second has skipped a whole range, since it could not trust the clock. The history without either has the same inputs, so covering this costs a range in each period that allows two restores,
 and exhausts the numbers after 256 such periods. Either a backup or a copy of the authority from after the last restore prevents all three.
+
+A second reader has checked this. It holds for the restore itself, whose inputs are the backup, the authority, the clock and empty disks. It does not cover a repair afterwards: the sensors still hold the higher number.
+Learning it from them was not built. It needs a new radio message from both kinds of sensor, a proof that a tampered one cannot forge, and an entry that skips indexes outside a restore.
+It could end the sensors' refusal, but not undo a number that was used again before the first sensor woke.

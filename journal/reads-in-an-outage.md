@@ -26,3 +26,11 @@ and a node whose own key is replaced takes no part.
 - Two of the three cloud nodes are down, or have restarted during the outage.
 
 In both cases a node that has caught up still answers `status` and `alarms`.
+
+## Why no read passes after two restarts
+
+In history A, two nodes restart while the gateways are down, and the third has every entry. In history B, those two commit an entry with the gateways while the third is paused. The gateways go down,
+and both nodes return with disks from before that entry, which the log tolerates. All disks and messages are then the same, and the entry is only at the gateways, so a read in B must fail. That covers the test, which has no gateway up.
+
+It does not cover an outage that leaves 41 to 59% of the gateways, since any such set meets every quorum. A read could ask them for their highest header. This was not built: with 55% up, the sets share 15% of the gateways
+instead of 20%, and with 41% almost none, so a few old or lying gateways would give a stale read where today's tolerance promises a right one.

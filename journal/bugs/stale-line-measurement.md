@@ -22,3 +22,6 @@ A silent link failure in that interval still costs over 3 s. This part is open: 
 | Using the result for the rounds' timeouts too | A probe omits the gateway's computation, and a wrong verdict would omit a district |
 
 **Tests.** `test_failover_takes_3_s_after_a_latency_spike`, and the four tests after it in `tests/cloud/test_slow_lines.py`.
+
+**Failed attempt at the open part.** With no update or collection outstanding, nothing of the leader's should precede its ping, so it waited only one election timeout then. The open test passed, and 7 of 108 tests of slow lines failed:
+lines that really are slow got 36 pings instead of none, `test_ping_fails_no_read_after_the_latency_has_risen` failed, and `status` named missing gateways that were only slow. It would not have covered a failure during a round either.

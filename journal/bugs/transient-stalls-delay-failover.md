@@ -19,3 +19,6 @@ left a failover of 6.1 s. A cluster on one core with 10 busy loops had 31 ballot
 
 **Open.** After nine pauses of 4 s in a minute, a failover took 7.8 s on real processes, against 0.9 s with a fixed timeout.
 `test_failover_takes_3_s_after_nine_long_pauses` is expected to fail.
+
+A later review built nothing. If the nodes stall in turn, a follower gets the same inputs from a tenth stall of 4 s as from a hang, until that stall ends. The hang needs an election within 3 s,
+and a cluster that stalls for good must come to have none. Ignoring stalls that all nodes share would pass this test, whose pauses are simultaneous, but not help nodes that stall in turn.

@@ -71,3 +71,18 @@ def test_entries_and_a_retrain_have_the_clusters_time_and_not_the_leaders(error_
     index = cluster.run_command(commands.Retrain())
     assert cluster.state.get_record(index).time_s == pytest.approx(cluster.now_s, abs=5)
     assert get_schedule_start(cluster.state).time_s == pytest.approx(cluster.now_s, abs=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cloud-clocks-step-together.md")
+def test_a_step_of_all_cloud_clocks_dates_nothing_for_good_if_the_gateways_keep_their_time():
+    cluster = ReportCluster()
+    cluster.scheduler.run_for(15)
+    for cloud in cluster.clouds:
+        cloud.set_clock_offset(-3600)
+    cluster.scheduler.run_for(65)
+    cluster.submit_report(create_report(0))
+    sent_s = cluster.now_s
+    cluster.wait_for_numbers([0])
+    for cloud in cluster.clouds:
+        cloud.set_clock_offset(0)
+    check_arrivals(cluster, sent_s)
