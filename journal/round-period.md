@@ -48,3 +48,7 @@ The mean stays. In the largest districts, the worst round's share rises by 2 to 
 | Two of 7,000 and three of 100; 2% loss | 90 s | Round 30 | 28% | 9.1% | 1 of 60 |
 
 Those rounds invite only 12 and 16 sensors. Both runs took about 8 h, against a planned 3.2 to 3.5 h without a failure.
+
+The difference is the rollout, not the rounds. A third run (two districts of 7,000, 55 rounds, a failure in round 30) computed its release after 3.2 h, against a plan of 3.1 h in all, and took 8.6 h.
+99% of the standby's own district had the release after 0.17 h. In the adopted district, 10% had it after 0.07 h, half after 2.4 h, 90% after 4.9 h and the last after 5.6 h.
+That even spread fits the poll interval of 6.2 h: a sleeping sensor finds the standby only at its next wake, and the plan's 13 minutes rely on the windows that its own gateway has announced. The printed bound of 6.8 h for any release held.

@@ -16,7 +16,8 @@ that set. A lying gateway can attach the new set to an old header, though, and s
 **Invented witnesses.** Such a forged header can name witnesses that do not exist, and the restore then waited until the lying gateway was disconnected, unless a quorum showed the key's replacement.
 One gateway's word was not enough, because no signature tied a key set to a header. A header now signs the generation of the key set that its signer had committed. The replaced key has no true header above such a one,
 so a single copy disproves the forgery. Signing the key set that a restore has only learned from the operator would prove nothing: its first header has index 0.
-The model is unchanged, since the rule ignores only headers that no cloud node has signed. It costs one byte per header.
+The model is unchanged, since the rule ignores only headers that no cloud node has signed. A verifier tries the attached generation first, and then the lower ones, so an invalid header costs one check per replacement.
+A field for it was tried first. Its one byte made a district on 2.5 kbit/s miss a second round in 2 of 8 seeds of `test_district_with_two_lines_slower_than_all_others_is_omitted_at_most_once`, so that limit has no margin.
 
 If no gateway that answers has a header from after the replacement, the forged one equals a true header of a log that had other gateways, and the restore must wait for those.
 

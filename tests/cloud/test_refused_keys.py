@@ -113,7 +113,7 @@ def test_key_that_is_refused_during_a_restore_counts_in_no_phase(
     cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
     wait_until(cluster, lambda: results, "the restore's result")
     assert results[0] > last_index and cluster.state.next_fleet.get_revoked()[0]
-    assert results[0] == (2 if trigger_type is Accept else 1) * 2**24
+    assert results[0] == 2**24
 
 
 def test_restore_reports_a_refused_key_only_for_a_gateway_that_presents_it():

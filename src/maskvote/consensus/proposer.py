@@ -156,13 +156,13 @@ class Proposer:
             witnesses,
             next_witnesses,
             replaced_key=manifest.replaced_key,
-            key_generation=read_membership(storage.committed, storage.parts)[1].generation,
         )
 
     def _request_witnesses(self, entry: Entry) -> None:
         header = self._build_header(entry)
+        generation = read_membership(self._storage.committed, self._storage.parts)[1].generation
         signature = self._context.signing_key.sign(
-            get_header_content(self._context.anchor.cluster_id, header)
+            get_header_content(self._context.anchor.cluster_id, header, generation)
         )
         self._request = WitnessAccept(SignedHeader(header, self._get_key_set(), signature))
         self._acceptors: set[str] = set()

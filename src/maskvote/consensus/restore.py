@@ -50,6 +50,7 @@ from maskvote.protocol.log_messages import (
     WitnessAccepted,
     WitnessConfirmed,
     is_header_valid,
+    is_signed_with_generation,
 )
 
 # A gateway that an old disk does not list is admitted only during a restore, and needs this long to redial.
@@ -96,6 +97,7 @@ class RestoreProposer(RecoveryProposer):
         self._boot_ids: tuple[bytes, ...] = ()
         self._witness_key_sets: dict[str, KeySet] = {}
         self._highest_headers: dict[tuple[KeySet, int], Header] = {}  # by key set and signer
+        self._committed_sets: set[tuple[KeySet, int]] = set()  # each with a signer that had committed it
         super().__init__(context, ballot, recovery)
 
     @property
@@ -129,17 +131,18 @@ class RestoreProposer(RecoveryProposer):
         if not (is_current and is_header_valid(self._context.anchor, signed)):
             return False
         self._highest_headers[key] = header
+        if is_signed_with_generation(self._context.anchor, signed, signed.key_set.generation):
+            self._committed_sets.add(key)
         self._named = max(self._list_current_key_headers(), key=Header.get_rank)
         return True
 
     def _list_current_key_headers(self) -> list[Header]:
         """A key that a lost entry replaced signed nothing above the headers that have its successor."""
-        newest = max((key_set for key_set, _ in self._highest_headers), key=lambda entry: entry.generation)
-        return [
-            header
-            for (key_set, signer), header in self._highest_headers.items()
-            if key_set.public_keys[signer] in newest.public_keys
-        ]
+        return [header for key, header in self._highest_headers.items() if self._is_key_current(*key)]
+
+    def _is_key_current(self, key_set: KeySet, signer: int) -> bool:
+        newest = max((held for held, _ in self._highest_headers), key=lambda entry: entry.generation)
+        return key_set.public_keys[signer] in newest.public_keys
 
     def _list_replaced_key_headers(self, last: Header) -> list[Header]:
         """Those above `last` may be true, since a gateway can attach a newer key set to an old header.
@@ -148,11 +151,8 @@ class RestoreProposer(RecoveryProposer):
         committed: the replaced key has no true header above that signer's.
         """
         headers, members = [], decode_members(self._list_witness_sets(last)[-1])
-        current_headers = self._list_current_key_headers() if self._highest_headers else []
         committed_sets = [
-            key_set
-            for (key_set, _), header in self._highest_headers.items()
-            if header.key_generation == key_set.generation and header in current_headers
+            key_set for key_set, signer in self._committed_sets if self._is_key_current(key_set, signer)
         ]
         for (key_set, signer), header in self._highest_headers.items():
             is_replaced_by = partial(_is_key_replaced, key_set, signer)

@@ -27,7 +27,7 @@ from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.attestations import CloudKeyAttestations
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name
-from maskvote.protocol.log_messages import WitnessAccept
+from maskvote.protocol.log_messages import Header, WitnessAccept
 from maskvote.protocol.registry import CloudDirectory
 from maskvote.protocol.report_backhaul import GatewayReportRequest
 from maskvote.protocol.revocation_messages import RevocationsPatch, RevocationsRequest, SignedRevocations
@@ -40,6 +40,8 @@ NONCE_SIZE_BYTES = 16
 RADIO_REPORT_INTERVAL_S = 300.0
 PARTNER_REPORT_DELAY_S = 60.0  # A partner that restarts is redialed sooner.
 MIN_CHECKPOINT_LEAD_S = 1.0  # A preparation closer to the deadline precedes a request.
+# A countdown cannot be read later than its age, and a gateway's own deadline may be this late too.
+MAX_COUNTDOWN_AGE_S = 5.0
 
 
 class GatewayNode:
@@ -67,6 +69,7 @@ class GatewayNode:
         self._unreachable_partners: frozenset[str] = frozenset()
         self._attestations = CloudKeyAttestations()
         self._uninformed_clouds: tuple[str, ...] = ()
+        self._state_times_s: dict[str, float] = {}  # by cloud node, when it was last sent the state
         self._progress = ProgressNotifier(host)
         host.on_partial_read = self._progress.handle_partial_read
         self._duty_cycles = PeerDutyCycles(host, self.intake.duty_cycle)
@@ -172,7 +175,7 @@ class GatewayNode:
                 if peer in self._uninformed_clouds:  # It may be about to lead, and then needs the deadline.
                     self._finish_update()
                 elif isinstance(message, WitnessAccept) and peer != self.intake.leader:
-                    self._send_schedule(peer)
+                    self._send_schedule(peer, message.signed.header)
                 self._witness.handle_message(peer, message)
 
     def get_gauges(self) -> dict[str, float]:
@@ -415,9 +418,15 @@ class GatewayNode:
         schedule = self.intake.schedule
         return None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s())
 
-    def _send_schedule(self, cloud: str) -> None:
-        """A candidate that has read the last countdown late would otherwise delay the round by that time."""
-        if (schedule := self._build_schedule()) is not None:
+    def _send_schedule(self, cloud: str, header: Header) -> None:
+        """A candidate that has read the last countdown late would otherwise delay the round by that time.
+
+        One that has lost the log cannot continue this round.
+        """
+        if header.is_restore or header.index == 0 < self._held.key.round_number - 1:
+            return
+        age_s = self.host.duration_clock.get_time_s() - self._state_times_s.get(cloud, 0.0)
+        if age_s > MAX_COUNTDOWN_AGE_S and (schedule := self._build_schedule()) is not None:
             self.host.send(cloud, schedule)
 
     def _send_state(self, clouds: tuple[str, ...], position: messages.CohortPosition | None = None) -> None:
@@ -437,4 +446,5 @@ class GatewayNode:
             max_sleep_s=self._held.get_max_sleep_s(),
             unreachable_partners=tuple(partners[: messages.MAX_REPORTED_PARTNERS]),
         )
+        self._state_times_s |= dict.fromkeys(clouds, self.host.duration_clock.get_time_s())
         self.host.broadcast(clouds, state)

@@ -228,7 +228,7 @@ class RoundSchedule(Message, frozen=True, tag=51):
     """The deadline is relative, so that a gateway's wall clock does not matter.
 
     `is_release_pending`: the cloud is computing a release, which takes seconds.
-    A gateway sends its own before it answers the ballot of a node that is not its leader.
+    A gateway sends its own before it answers a candidate whose last one is old.
     """
 
     round_number: int

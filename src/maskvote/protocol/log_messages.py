@@ -39,7 +39,6 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     `restore_ballot` is that of the last restore. `witnesses` are the sets whose quorums decide the slot,
     or none if the entry is committed, and `next_witnesses` decide the next slot. A header that release 0.1
     stored has the defaults. `replaced_key` is the last gateway that got a new key, and its generation.
-    `key_generation` is that of the key set which the signer had committed, or 0 up to release 0.4.
     """
 
     index: Natural
@@ -50,7 +49,6 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     next_witnesses: GatewayBitmap = b""
     legacy_tag: LegacyTag = b""
     replaced_key: tuple[Natural, Natural] | None = None
-    key_generation: Natural = 0
 
     @property
     def is_restore(self) -> bool:
@@ -61,31 +59,42 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
 
 
 class SignedHeader(msgspec.Struct, frozen=True, array_like=True):
-    """Signed by the ballot's node, whose public key is in `key_set`."""
+    """Signed by the ballot's node, whose public key is in `key_set`. A witness may attach a newer set.
+
+    The signature also covers the generation of the set that the signer had committed, or 0 up to 0.4.0.
+    """
 
     header: Header
     key_set: KeySet
     signature: Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
 
 
-def get_header_content(cluster_id: bytes, header: Header) -> bytes:
+def get_header_content(cluster_id: bytes, header: Header, key_generation: int = 0) -> bytes:
+    if key_generation:
+        return b"maskvote header 3" + msgspec.msgpack.encode((cluster_id, header, key_generation))
     ballot = header.ballot
     fields = struct.pack(">QQB", header.index, ballot.counter, ballot.node)
     content = cluster_id + fields + ballot.boot_id + header.entry_hash
     if header == Header(header.index, ballot, header.entry_hash):
         return b"maskvote header 1" + content
     extension: tuple[object, ...] = (header.restore_ballot, header.witnesses, header.next_witnesses)
-    if header.legacy_tag or header.replaced_key or header.key_generation:
+    if header.legacy_tag or header.replaced_key:
         extension += (header.legacy_tag, header.replaced_key)
-    if header.key_generation:
-        extension += (header.key_generation,)
     return b"maskvote header 2" + content + msgspec.msgpack.encode(extension)
 
 
+def is_signed_with_generation(anchor: TrustAnchor, signed: SignedHeader, key_generation: int) -> bool:
+    content = get_header_content(anchor.cluster_id, signed.header, key_generation)
+    return is_signature_valid(
+        signed.key_set.public_keys[signed.header.ballot.node], signed.signature, content
+    )
+
+
 def is_header_valid(anchor: TrustAnchor, signed: SignedHeader) -> bool:
-    public_key = signed.key_set.public_keys[signed.header.ballot.node]
-    return is_key_set_valid(anchor, signed.key_set) and is_signature_valid(
-        public_key, signed.signature, get_header_content(anchor.cluster_id, signed.header)
+    """The signed generation is usually the attached one. The root key's signature bounds the search."""
+    generations = range(signed.key_set.generation, -1, -1)
+    return is_key_set_valid(anchor, signed.key_set) and any(
+        is_signed_with_generation(anchor, signed, generation) for generation in generations
     )
 
 
