@@ -87,16 +87,7 @@ def test_one_wake_with_a_wrong_clock_moves_no_label(tmp_path, monkeypatch, mode,
     assert sensor.process._history.get_label_values().tolist() == [0] * 10
 
 
-@pytest.mark.parametrize(
-    "error_s",
-    [
-        26 * HOUR_S,
-        pytest.param(
-            -26 * HOUR_S,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("error_s", [hours * HOUR_S for hours in (26, -5, -26, -60, -240)])
 def test_equally_wrong_server_clocks_move_no_label_of_an_earlier_clip(tmp_path, monkeypatch, error_s):
     """One report arrives while every server's clock is `error_s` ahead."""
     sensor = RecordingSensor(tmp_path, monkeypatch)

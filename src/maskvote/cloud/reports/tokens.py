@@ -57,6 +57,10 @@ class TokenKeys:
                 return 60 * minute
         return None
 
+    def find_future_time_s(self, token: bytes, now_s: int) -> int | None:
+        """For a token without a past minute, search the next 34 days."""
+        return self.find_token_time_s(token, now_s + 60 * MAX_TOKEN_AGE_MINUTES)
+
     def create_arrival_proof(self, report: ForwardedReport, arrival_s: int) -> bytes:
         return _compute_arrival_proof(self.own_key, report, arrival_s)
 
