@@ -62,3 +62,6 @@ A seed takes about 4 s of CPU.
 
 1,800 seeds ran, and none differed: 4001 to 5600, and 5701 to 5900. The time ended before the rest of the 2,000. The fixes were still changing:
 the seeds to 4350 preceded both corrections for [staged releases](bugs/staged-release-ended-alarms.md), and those to 5600 the second one.
+
+Later fixes had about 1,900 further seeds from 6001 on, spread over four revisions. Two differed, and both were bugs: [9323](bugs/replay-ends-rescored-alarm.md) and [10045](bugs/rollout-ended-uncertain-alarm.md).
+No larger sample has run since the second fix.

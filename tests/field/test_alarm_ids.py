@@ -243,3 +243,11 @@ def test_clips_without_an_effect_let_no_later_rule_or_release_undo_their_nights_
             script.batches[-2:] = [create_batch("Q", get_time_s(0), 2), create_batch("Q", get_time_s(0, 3))]
             cluster.run_fetch(0, 0)
         assert_histories(cluster, ["1 leak"])
+
+
+def test_spare_clips_let_no_provisional_rule_end_an_uncertain_alarm():
+    events, nights = [], [Night(number, 152, number < 3, number) for number in (1, 2, 3)]
+    alarm_changes.evaluate_night(events, nights, AlarmRule(128, 3), 10, is_latest=True)
+    nights[-1] = nights[-1]._replace(clip_count=3)
+    alarm_changes.evaluate_night(events, nights, AlarmRule(254, 3, is_provisional=True), 20, is_latest=True)
+    assert [event.state for event in events] == [AlarmState.UNCERTAIN]
