@@ -136,6 +136,29 @@ def test_flood_of_hellos_does_not_prevent_a_session_a_download_or_a_vote():
     assert agent.release == network.release and not agent.host.counters["retries"]
 
 
+@pytest.mark.parametrize(
+    "flooded_index",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/flood-spends-budgets.md"))],
+)
+def test_flood_that_names_a_sensor_does_not_spend_its_budget_after_a_gateway_restart(flooded_index):
+    network = RadioNetwork(radio=RADIO)
+    network.run_wake(agent := network.boot_sensor())
+    network.start_gateway(0, network.kill_gateway(0))
+    network.clock.advance_time(CREDIT_LIFETIME_S)
+    network.commit_round(is_training=False)
+    network.publish_release()
+
+    def flood_before_request(item):
+        for _ in range(200 * item.is_uplink):
+            send_hello(network, flooded_index)
+        return [0.01]
+
+    network.get_delays, available_bytes = flood_before_request, agent.budget.get_available_bytes()
+    network.run_wake(agent)
+    assert agent.release == network.release
+    assert available_bytes - agent.budget.get_available_bytes() < 0.05 * agent.budget.capacity_bytes
+
+
 def test_alarm_gets_a_session_and_receipts_while_downloads_take_all_airtime():
     network = create_field_network(radio=replace(RADIO, gateway_duty_cycle=0.1))
     network.run_wake(network.boot_sensor())
