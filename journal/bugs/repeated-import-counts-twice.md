@@ -9,6 +9,9 @@
 **Fix.** The sensor reports an earlier imported batch again without a score, and gives its other clips new batches. The fear that the cloud takes this for a silent recorder was wrong: only the last batch decides that.
 A scanned batch must keep its score for the alarms, and new batches with old stamps would disturb the dating. So the cloud omits it from `evaluate` if later imports of those file times have as many clips, and otherwise omits those imports.
 
+**A partial import broke the first version,** as an independent test found. It compared each scanned batch alone, so an import that straddled two removed both, and `evaluate` had 21 of 36 clips. The alarms still counted the clips twice,
+and 7 imported clips of 12 raised a false alarm. The cloud now compares whole runs of overlapping batches, and within each night for the alarms too.
+
 **Cost.** Two different recordings with the same file times, one scanned and one imported later, count as one. A withdrawn batch's clips whose features were already dropped no longer count.
 
-**Test.** `test_a_second_import_with_alarms_reports_each_clip_once`, `test_evaluate_counts_a_clip_once_after_further_imports`.
+**Test.** `test_an_import_of_some_scanned_clips_changes_no_night_or_count`, `test_a_second_import_with_alarms_reports_each_clip_once`, `test_evaluate_counts_a_clip_once_after_further_imports`.

@@ -17,7 +17,7 @@ def test_a_lowercase_s_for_seconds_is_not_read_as_south(tmp_path, cell):
         read_sites(tmp_path, f"{cell};10.5;Storgata 1")
 
 
-@pytest.mark.parametrize("cell", ["0042.5E", "00042.5", "00130.25 W", "10E01", "1e1"])
+@pytest.mark.parametrize("cell", ["0042.5E", "00042.5", "00130.25 W", "10E01", "10.E01", "1e1"])
 def test_joined_degrees_and_minutes_are_not_read_as_one_number(tmp_path, cell):
     with pytest.raises(InputError, match="join degrees and minutes"):
         read_sites(tmp_path, f"60.5;{cell};Storgata 1")

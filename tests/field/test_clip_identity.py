@@ -9,9 +9,11 @@ import numpy as np
 import pytest
 
 from maskvote.cloud.field.queries import evaluate_release
+from maskvote.cloud.field.sensor_nights import build_nights, date_journal, group_scored_batches
 from maskvote.cloud.state import commands
+from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.protocol.reports import BatchSource
+from maskvote.protocol.reports import THRESHOLD_BIN, BatchSource
 from maskvote.sensor import clip_history, local_clips, rescoring
 from maskvote.sensor.clip_import import import_clips
 from tests.field.file_operations import FILE_OPERATIONS, apply_file_operation
@@ -295,3 +297,24 @@ def test_evaluate_counts_a_clip_once_after_further_imports(tmp_path, monkeypatch
     sensor.cluster.scheduler.run_for(6)
     snapshot = sensor.cluster.clouds[0].node.field.take_snapshot()
     assert evaluate_release(snapshot).fleet.clip_count == len(clips)
+
+
+@pytest.mark.parametrize("imported", [slice(2, 9), slice(0, 12), slice(5, 6)])
+def test_an_import_of_some_scanned_clips_changes_no_night_or_count(tmp_path, monkeypatch, imported):
+    sensor, clips = RecordingSensor(tmp_path, monkeypatch), []
+    sensor.run_wake(-12, 8)
+    for day in range(3):
+        letters = enumerate("QQQLLLLLQQQQ", 24 * day - 4)
+        clips += [sensor.write_clip(hour, letter) for hour, letter in letters][imported]
+        sensor.run_wake(24 * day + 8, 24 * day + 32 if day < 2 else 61)
+    sensor.run_wake(61, 66)
+    import_clips(clips, sensor.directory, True)
+    for hour in (66, 71):
+        sensor.run_wake(hour, hour + 5)
+    sensor.cluster.scheduler.run_for(6)
+    node, calendar, now_s = sensor.cluster.clouds[0].node, load_calendar(), convert_hour(72)
+    journals = [date_journal(journal, calendar, now_s) for journal in node.reports.read_journals(0)]
+    nights = build_nights(journals, [], calendar, now_s).nights
+    assert [(night.clip_count, night.score_bin > THRESHOLD_BIN) for night in nights] == [(12, False)] * 3
+    groups = group_scored_batches(journals, is_for_alarms=False)
+    assert sum(stored.batch.clip_count for group in groups.values() for stored, _ in group) == 36

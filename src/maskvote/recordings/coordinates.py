@@ -22,7 +22,7 @@ _UNSIGNED_ANGLE = re.compile(
 )
 _UNMARKED_SECONDS = re.compile(r"[0-9]\s*s\s*$")
 # Degrees and minutes in one number, as in NMEA's 0042.5, or joined by the hemisphere, as in 10E01.
-_JOINED_MINUTES = re.compile(r"00?[0-9]{3}|[0-9]+E[0-9]")
+_JOINED_MINUTES = re.compile(r"00?[0-9]{3}|[0-9]+\.?E[0-9]")
 _SPELLINGS = str.maketrans(",\u2212\u2013\u00ba\u2032\u2019\u2033\u201d", ".--°''\"\"")
 _MAX_CELL_LENGTH = 64
 

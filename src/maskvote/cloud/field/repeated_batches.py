@@ -1,46 +1,54 @@
 """Finds the batches that would count a clip twice, because it was scanned and then imported.
 
-The scanned batch keeps its scores for the alarms. A sensor has one microphone, so equal file times mean
-equal clips.
+The sensor cannot take a clip out of a scanned batch. It has one microphone, so equal file times mean equal
+clips.
 """
 
-from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator
 
 from maskvote.cloud.reports.records import StoredBatch
 from maskvote.protocol.reports import NO_SCORE_BIN, BatchSource
 
-MAX_OVERLAP_COUNT = 16  # It bounds the work on a tampered sensor's record.
 
+def find_repeated_numbers(batches: Iterable[StoredBatch], keeps_outcomes: bool) -> set[int]:
+    """Of the batches whose file times overlap, return the scanned or the later imported ones.
 
-def find_repeated_numbers(batches: Iterable[StoredBatch]) -> set[int]:
-    """Return the scanned batches that later imports cover, and the imports that overlap another scanned one.
-
-    An import with outcomes stays, since the sensor omits its clips from the scanned batch's outcomes.
+    The kind with more clips stays. The two kinds have different boundaries, so only whole runs compare.
+    With `keeps_outcomes`, an import with outcomes stays too, since the sensor omits its clips from the
+    scanned batch's outcomes.
     """
-    scored = [stored for stored in batches if stored.batch.score_bin != NO_SCORE_BIN]
-    imports = sorted((stored for stored in scored if stored.batch.is_imported), key=_get_start_s)
-    if not imports:
+    dated = [
+        stored
+        for stored in batches
+        if stored.batch.score_bin != NO_SCORE_BIN and stored.batch.source != BatchSource.STAMPS
+    ]
+    if not any(stored.batch.is_imported for stored in dated):
         return set()
-    numbers = set()
-    for scanned in scored:
-        if scanned.batch.source != BatchSource.FILE_TIMES:
-            continue
-        start_s, end_s = scanned.batch.declared_start_s, scanned.batch.declared_end_s
-        later = [other for other in _list_overlaps(imports, start_s, end_s) if other.number > scanned.number]
-        if sum(other.batch.clip_count for other in later) >= scanned.batch.clip_count:
-            numbers.add(scanned.number)
+    numbers = set[int]()
+    for run in _group_overlaps(dated):
+        last_import = max((stored.number for stored in run if stored.batch.is_imported), default=-1)
+        scanned = [stored for stored in run if not stored.batch.is_imported and stored.number < last_import]
+        first_scan = min((stored.number for stored in scanned), default=last_import)
+        imports = [stored for stored in run if stored.batch.is_imported and stored.number > first_scan]
+        if _count_clips(imports) >= _count_clips(scanned):
+            numbers.update(stored.number for stored in scanned)
         else:
-            numbers.update(other.number for other in later if not any(other.batch.outcomes))
+            numbers.update(
+                item.number for item in imports if not (keeps_outcomes and any(item.batch.outcomes))
+            )
     return numbers
 
 
-def _list_overlaps(imports: Sequence[StoredBatch], start_s: int, end_s: int) -> list[StoredBatch]:
-    """Return up to MAX_OVERLAP_COUNT of the sorted `imports` whose file times overlap that range."""
-    stop = bisect_left(imports, end_s + 1, key=_get_start_s)
-    candidates = imports[max(0, stop - MAX_OVERLAP_COUNT) : stop]
-    return [stored for stored in candidates if stored.batch.declared_end_s >= start_s]
+def _group_overlaps(batches: list[StoredBatch]) -> Iterator[list[StoredBatch]]:
+    run, end_s = list[StoredBatch](), 0
+    for stored in sorted(batches, key=lambda stored: stored.batch.declared_start_s):
+        if run and stored.batch.declared_start_s > end_s:
+            yield run
+            run = []
+        run.append(stored)
+        end_s = max(end_s, stored.batch.declared_end_s)
+    yield run
 
 
-def _get_start_s(stored: StoredBatch) -> int:
-    return stored.batch.declared_start_s
+def _count_clips(batches: list[StoredBatch]) -> int:
+    return sum(stored.batch.clip_count for stored in batches)
