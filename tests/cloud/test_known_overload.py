@@ -11,8 +11,8 @@ from maskvote.cloud.commands import label_import
 from maskvote.cloud.commands.apply import RepeatedCommandError, build_command_change, get_operations
 from maskvote.cloud.field import update_scheduler
 from maskvote.cloud.field.tables import LABELS
-from maskvote.cloud.rounds.pauses import _was_round_resumed
 from maskvote.cloud.state import command_index, commands, part_chunks
+from maskvote.cloud.state.cluster_state import was_round_resumed
 from maskvote.cloud.state.operators import ROOT_OPERATOR
 from maskvote.consensus import reader
 from maskvote.protocol.entries import (
@@ -115,7 +115,7 @@ def test_no_scan_of_the_log_reads_a_routine_command(is_restarted, monkeypatch):
 
     def scan_log():
         votes = asyncio.run(queries.trace_votes(state, state.sensor_names[0], 99))
-        return votes, asyncio.run(queries.list_versions(state, 99)), _was_round_resumed(state)
+        return votes, asyncio.run(queries.list_versions(state, 99)), was_round_resumed(state)
 
     monkeypatch.setattr(state.log, "get_intact_record", record_read)
     views = scan_log()

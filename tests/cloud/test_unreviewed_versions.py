@@ -261,3 +261,15 @@ def test_reviewed_version_of_0_4_0_is_not_retracted_in_a_later_schedule(distille
 def test_version_of_0_4_0_without_a_risk_keeps_its_training(distilled_shares, monkeypatch):
     cluster = create_retrained_cluster_of_0_4_0(monkeypatch, labelled=range(6))
     assert measure_rollback_risk(cluster, LABELLED_ROUND_COUNT) < 0.5
+
+
+def test_the_start_of_a_schedule_of_0_4_0_is_not_taken_for_version_0(distilled_shares, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(records, "summarize_optimizer", lambda _: None)
+        cluster = AttackedCluster()
+        cluster.run_to_step(ROUND_COUNT)
+        cluster.wait_for_release()
+        cluster.run_command(commands.Retrain())
+        cluster.versions[0] = cluster.state.version
+    cluster.wait_until(lambda: None if cluster.state.learning.optimizer.step >= 2 else "too few rounds", 200)
+    assert cluster.versions[0].publication.step == 0 and measure_rollback_risk(cluster, 0) == 1

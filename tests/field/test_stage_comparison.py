@@ -231,9 +231,9 @@ def create_dominated_sample(gain, is_vouching):
     return sample
 
 
-@pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (1, None), (3, "deploy")])
-def test_gateways_of_a_dominant_district_can_only_hold_a_small_gain_for_approval(gain, expected):
-    assert get_decision(create_dominated_sample(gain, gain < 0 or None), has_settled=True) == expected
+@pytest.mark.parametrize("gain", [-5, 1, 3])
+def test_gateways_of_a_dominant_district_can_only_hold_a_release_for_approval(gain):
+    assert get_approval_reason(create_dominated_sample(gain, gain < 0 or None))
 
 
 def list_decisions_on_a_loss_at_few_sites(has_liars):
@@ -258,3 +258,27 @@ def test_loss_at_few_sites_is_not_deployed(has_liars):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stage waits for approval instead")
 def test_loss_at_few_sites_stops_a_stage():
     assert list_decisions_on_a_loss_at_few_sites(True).count("stop") >= 19
+
+
+def list_decisions_with_liars_in_small_districts(sizes, gain):
+    districts, decisions = np.repeat(np.arange(len(sizes)), sizes), []
+    for seed in range(30):
+        scores, is_vouching = ScriptedScores(len(districts), seed), gain < 0
+        scores.liars = np.arange(len(districts) // 10)
+        deployed = scores.add_lies(scores.draw_release(90), not is_vouching)
+        staged = scores.add_lies(scores.draw_release(90 + gain), is_vouching)
+        sample = build_sample(scores, deployed, staged)._replace(districts=districts)
+        rows = np.random.default_rng(seed).permutation(len(districts))[: len(districts) // 2]
+        decisions.append(get_decision(SampleCounts(*(part[rows] for part in sample)), has_settled=True))
+    return decisions
+
+
+@pytest.mark.parametrize("sizes", [[10] * 6 + [170] * 2, [10] * 20 + [200] * 4, [10] * 6 + [340]])
+@pytest.mark.parametrize("gain", [-5, -10])
+def test_a_lying_tenth_in_small_districts_deploys_no_worse_release(sizes, gain):
+    assert "deploy" not in list_decisions_with_liars_in_small_districts(sizes, gain)
+
+
+@pytest.mark.parametrize("sizes", [[10] * 6 + [170] * 2, [10] * 20 + [200] * 4])
+def test_a_lying_tenth_in_small_districts_stops_no_better_release(sizes):
+    assert "stop" not in list_decisions_with_liars_in_small_districts(sizes, 3)

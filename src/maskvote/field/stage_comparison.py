@@ -12,9 +12,11 @@ also pass the one-sided bound of accuracy_bounds.py.
 import math
 from collections.abc import Sequence
 from enum import IntEnum
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from scipy.special import bdtrc
 
@@ -188,7 +190,25 @@ def _estimate_highest_accuracy(
 
 
 def compare_releases(sample: SampleCounts) -> FieldComparison:
+    """The limit on districts bounds lying gateways, but raises the share of lying sensors in small districts.
+
+    Invariant: the bounds that allow a deployment or a stop for accuracy hold both with and without it.
+    """
     is_counted = _limit_districts(sample.districts)
+    limited = _compare_sensors(sample, is_counted)
+    if is_counted.all():
+        return limited
+    whole = _compare_sensors(sample, np.ones_like(is_counted))
+    lowest = [change for item in (limited, whole) if (change := item.lowest_accuracy_change)]
+    highest = [change for item in (limited, whole) if (change := item.highest_accuracy_change)]
+    return replace(
+        limited,
+        lowest_accuracy_change=max(lowest, key=compute_possible_loss) if len(lowest) == 2 else None,
+        highest_accuracy_change=max(highest, key=attrgetter("points")) if len(highest) == 2 else None,
+    )
+
+
+def _compare_sensors(sample: SampleCounts, is_counted: NDArray[np.bool_]) -> FieldComparison:
     counts, is_uniform = sample.counts[is_counted], sample.is_uniform[is_counted]
     imported, own = counts[:, : ClipGroup.OWN_NO_LEAK], counts[:, ClipGroup.OWN_NO_LEAK : ClipGroup.ALARMS]
     # A liar can invent clips for an old label, so a pool counts every sensor that has a label of its age.

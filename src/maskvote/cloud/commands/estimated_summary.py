@@ -18,8 +18,10 @@ def _is_in_current_schedule(state: ClusterState, version: Version) -> bool:
 def _estimate_unreviewed_risk(state: ClusterState, version: Version, has_release: bool) -> float:
     optimizer, step = state.learning.optimizer, version.publication.step
     record = state.find_version_record(version.number)
-    if not step or (record and record.round and record.round.teacher_number is not None):
+    if not version.number or (record and record.round and record.round.teacher_number is not None):
         return 0.0
+    if not step:  # `retrain` could start from a labelled round's mask, which it did not retract.
+        return 1.0
     if _is_in_current_schedule(state, version):
         return 0.0 if optimizer.teacher and step > optimizer.teacher.step else get_mean_risk(optimizer)
     # Another schedule's risk and round counts say nothing about this version.
