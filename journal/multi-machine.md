@@ -25,6 +25,24 @@ These were written before the run. Only separate machines can lose power, and bo
 1. With a district of thousands of sensors, power losses, and a restore after the loss of all cloud disks, does the record now keep every promise under the stricter checker?
 2. Do alarms and labels still wait behind the backlog that the largest district's gateways send again after the restore?
 
+## Release 0.5: results
+
+One run of `e647e7e5`, seed 4001, had the machines, fleet and round trip of [0.4's runs](#power-loss-and-a-restore): 8,000 sensors in 42 districts of up to 2,616. In seven minutes the servers lost power 13 times,
+from one machine to all three of a role, and gateways had 45 random faults. All cloud disks were wiped once, and the restore discarded 111 entries with a release. The sensors then ran for four more minutes.
+It had 44 rounds, 10,689 acknowledged votes, 10,549 recorded receipts and 60,562 due leak listings, but no staged release. It took about 5.5 core-hours.
+
+**It failed 8 of the 47 checks.** One of those was the checker's [own error](bugs/checker-exemptions.md#the-exemptions-of-04), which is corrected.
+
+| Report | Cause |
+|---|---|
+| No round after the restore's first; 321 sensors without the last release, 13 without their labels, and 17 votes without an outcome | **Product.** The operator rolled back to the release that the restore had adopted. The new version took that release's levels, of which the distillation had changed 406 unvoted ones. A version's code omits those, so every invited sensor refused each reply's certificate |
+| Three reads lacked 181, 19 and 16 due leaks, 3, 27 and 30 s after the restore | The gateways' replay, which a power loss of all servers interrupted after 7 s. The reads were marked as not current. P12's limit of 10 s is missed, but by no later read |
+| 89 wakes lacked due labels, all within 70 s of the restore | Probably the same replay. Some of those sensors may have refused the version instead |
+| One receipt called three batches saved 1.5 s before a cloud node's recorded sync | Not established. Both gateways had them, and all cloud nodes got them. The probe may miss reports that a node has stored but not merged |
+
+So the answer to the first question is no. To the second: alarms waited for at most 30 s, where 0.4's runs missed 3,488 and 1,115 listings and their backlog lasted minutes. Logs, commands, reads, batches, alarm events and deferrals were kept.
+The run has not been repeated.
+
 ## Release 0.4: questions
 
 A killed process keeps the page cache, and one machine has neither a backhaul nor spare cores. These questions were written before the run:

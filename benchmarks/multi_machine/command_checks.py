@@ -33,12 +33,23 @@ def check_commands_commit_once(record):
 
 
 def check_commands_take_effect(record):
-    """A change to the sensors takes effect with the next version, which may be the command's own."""
-    violations, versions = [], record.get_version_entries()
-    for previous, entry in zip(record.states, record.entries[1:], strict=False):
+    """A change to the sensors takes effect with the next version, which may be the command's own.
+
+    Of a version that a restore has discarded, only the release remains, which delivery_checks compares.
+    """
+    violations, versions, discarded = [], record.get_version_entries(), record.discarded_indexes
+    lost_numbers = {
+        record.entries[index].version.number for index in discarded if record.entries[index].version
+    }
+    for index, (previous, entry) in enumerate(zip(record.states, record.entries[1:], strict=False), 1):
         if entry.command is not None and entry.command.action == "rollback":
             target = versions[entry.command.arguments["version"]].version
-            if entry.version is None or entry.version.publication.levels != target.publication.levels:
+            is_adopted = (
+                index > discarded.stop and target.number in lost_numbers and entry.release is not None
+            )
+            if entry.version is None or not (
+                is_adopted or entry.version.publication.levels == target.publication.levels
+            ):
                 violations.append(f"the rollback to version {target.number} published another mask")
         if entry.round is not None and previous.is_paused:
             violations.append(f"round {entry.version_number} was committed during a pause")

@@ -27,3 +27,22 @@ reported in that round (`tests/simulation/deterministic/test_spare_gateways.py`)
 **Cost.** None for the product. A run with a lying gateway and a cohort is held to 8 periods, which is stricter than the documented day.
 
 **Test.** `tests/benchmarks/test_multi_machine_checks.py` plants a violation for each row.
+
+## The exemptions of 0.4
+
+A second reader of the last record found that new ones had crept in.
+
+| Exemption | What it hid | Now |
+|---|---|---|
+| Any alarm event, for as long as the leader claimed a provisional rule | An endless deferral | Each running node must end it two longest sleeps and 10 s after the log's first release without a rule. It never excuses a first alarm |
+| Two alarm events for each late batch | Lost and merged events | Removed. The known issue of late nights now fails the check when it occurs |
+| A wait after any command that started or ended a review | A stall after such a command | Only a rollback that restarts the review with a new teacher. Without any exemption a run failed for that deliberate wait, which cohorts.md now lists |
+| A round with low turnout | | Kept: P4 states it, and the sensors' own acknowledgments must confirm it |
+| A wake without labels at a gateway without a leader | | Kept: architecture.md states it |
+
+Three allowances are new. A release that is only staged ends no alarm, as field.md says, so it defers that sensor's ends. A power loss counts as a fault of that machine's nodes.
+A rollback to a version that a restore has discarded must deploy its release, but cannot publish that version again.
+
+One exemption is still broader than the documents. Any change of labels, fleet or plan may start a wait, although cohorts.md allows one only if sleeping sensors would miss over 20% of the invitations.
+
+`tests/benchmarks/test_multi_machine_delivery.py` and `test_multi_machine_restores.py` plant a violation beside each allowance.

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.multi_machine.command_checks import check_commands_take_effect
 from benchmarks.multi_machine.delivery_checks import check_releases_follow_commands
 from benchmarks.multi_machine.run_record import MAX_INDEX_GAP, create_index_mapper
 from benchmarks.multi_machine.vote_checks import check_told_outcomes
@@ -97,6 +98,17 @@ def test_rollback_may_compute_only_a_discarded_release_again(target, is_adopted)
     append_command(record, "rollback", RESTORED_NUMBER + 1, version=target)
     append_release(record, RESTORED_NUMBER + 1)
     assert bool(check_releases_follow_commands(record)) == ((target, is_adopted) != (3, False))
+
+
+@pytest.mark.parametrize("backup_index", [3, 4])
+def test_rollback_may_publish_another_version_only_if_a_restore_has_discarded_its_target(backup_index):
+    """Entry 4 has version 2, and the rollback publishes the mask of version 1."""
+    record = create_record()
+    append_command(record, "resume")
+    append_recovery(record, backup_index)
+    release = Release(RESTORED_NUMBER + 1, VERSIONS[2].publication)
+    append_command(record, "rollback", release.number, release, version=2)
+    assert bool(check_commands_take_effect(record)) == (backup_index == 4)
 
 
 @pytest.mark.parametrize("number", [2, 3])
