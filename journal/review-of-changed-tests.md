@@ -14,7 +14,7 @@ the ports to 0.4.0 that nobody had checked. A verdict rests on reading both vers
 
 The ports had hidden two bugs.
 
-- **A short third night alarmed after 169 hours** if no further clip followed. That is [fixed](bugs/short-night-waits-a-week.md).
+- **A short third night alarmed after 169 hours** if no further clip followed. Its [fix](bugs/short-night-waits-a-week.md) was undone, so it is open.
 - **A report that arrives while the servers' clocks are behind moves the labels of earlier clips.** With 26 hours for five minutes, the labels 1, 2, 1, 2 of a sensor with `--once` became 1, 0, 0, 1 and stayed so.
   A running sensor with stamps had 0, 1, 2, 1 until its next report. Clocks that are ahead do no harm, and 0.3.0's test had only those. The fault model excuses only the clips of the wrong period.
   Probably the early arrival lowers the latest time of all earlier stamps; we did not trace it. `equally_wrong_server_clocks` shows it.

@@ -41,7 +41,6 @@ SUMMARY_ROW = np.dtype(
         ("lacks_scores", "?"),  # for its latest batch
         ("is_rule_provisional", "?"),  # that of `rule_bin`
         ("lacks_reports", "?"),  # Any nights are migrated ones. It is not set while `settings_id` is 0.
-        ("awaits_contact", "?"),  # `night` lacks usual clips that could change an alarm or a verdict.
     ],
     align=True,
 )
