@@ -18,9 +18,10 @@ def list_planned_waits_s(record):
     """Return the (start, end) of each round that waits for sleeping sensors, as docs/operations.md allows.
 
     They sleep by the previous plan: at most its longest sleep, or two periods while it invites every sensor.
+    A rollback adds rounds, and so may wait if the schedule was to end within that sleep (cohorts.md).
     If a command ends such a round, the next one waits again.
     """
-    waits_s, wait_s, is_idle = [], 0.0, False
+    waits_s, wait_s, is_idle, step = [], 0.0, False, 0
     period_s, cohort_size, sensor_count = record.period_s, record.cohort_size, len(record.sensor_districts)
     for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
         if entry.version is None:
@@ -29,7 +30,9 @@ def list_planned_waits_s(record):
         is_faster = next_period_s < period_s or min(state.cohort_size, sensor_count) > cohort_size
         starts_schedule = is_idle or (entry.command is not None and entry.command.action == "retrain")
         wait_s *= entry.round is None
-        if starts_schedule or (is_faster and cohort_size < sensor_count):
+        is_near_end = (record.round_count - step) * period_s <= record.get_longest_sleep_s(period_s)
+        adds_rounds, step = entry.version.publication.step < step, entry.version.publication.step
+        if starts_schedule or (adds_rounds and is_near_end) or (is_faster and cohort_size < sensor_count):
             wait_s = max(wait_s, record.get_longest_sleep_s(period_s))
         elif is_faster:
             wait_s = max(wait_s, MAX_INVITED_SLEEP_PERIODS * period_s)

@@ -53,6 +53,7 @@ class RunRecord:
     committed_records: dict[int, set[bytes]]
     discarded_indexes: range = range(0)
     radio: RadioSettings = field(default_factory=RadioSettings)
+    round_count: float = np.inf
 
     @cached_property
     def states(self):
@@ -268,4 +269,5 @@ def load_run_record(deployment, directory: Path):
         committed_records,
         find_discarded_indexes(longest_log, entries),
         deployment.radio,
+        deployment.enrollment.parameters.settings.round_count,
     )

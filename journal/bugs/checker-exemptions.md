@@ -40,9 +40,10 @@ A second reader of the last record found that new ones had crept in.
 | A round with low turnout | | Kept: P4 states it, and the sensors' own acknowledgments must confirm it |
 | A wake without labels at a gateway without a leader | | Kept: architecture.md states it |
 
-Three allowances are new. A release that is only staged ends no alarm, as field.md says, so it defers that sensor's ends. A power loss counts as a fault of that machine's nodes.
+Four allowances are new. A rollback that adds rounds within a longest sleep of a schedule's end may wait, as cohorts.md says; the old exemption had hidden that the checker lacked this.
+A release that is only staged ends no alarm, as field.md says, so it defers that sensor's ends. A power loss counts as a fault of that machine's nodes.
 A rollback to a version that a restore has discarded must deploy its release, but cannot publish that version again.
 
-One exemption is still broader than the documents. Any change of labels, fleet or plan may start a wait, although cohorts.md allows one only if sleeping sensors would miss over 20% of the invitations.
+Two exemptions are still broader than the documents. A command that ends a waiting round may start its wait again, which once made 53 s of a 22 s wait. Any change of labels, fleet or plan may start a wait, although cohorts.md allows one only if sleeping sensors would miss over 20% of the invitations.
 
 `tests/benchmarks/test_multi_machine_delivery.py` and `test_multi_machine_restores.py` plant a violation beside each allowance.

@@ -600,6 +600,17 @@ def test_rollback_may_wait_for_sleeping_sensors_only_if_it_restarts_the_review(a
     assert bool(progress_checks.check_progress(record)) != ((action, teacher_index) == ("rollback", 5))
 
 
+@pytest.mark.parametrize(("round_count", "step", "is_stall"), [(50, 1, False), (51, 1, True), (50, 2, True)])
+def test_rollback_may_wait_if_it_adds_rounds_within_a_longest_sleep_of_the_end(round_count, step, is_stall):
+    """The schedule is at step 2, and the longest sleep is 48 periods."""
+    record = create_record()
+    record.round_count = round_count
+    append_command_version(record, "rollback")
+    set_entry(5, version=replace(record.entries[5].version, publication=VERSIONS[step].publication))(record)
+    record.events["cloud-0"] += STALL_EVENTS
+    assert bool(progress_checks.check_progress(record)) == is_stall
+
+
 @pytest.mark.parametrize(("first_datagram_s", "is_stall"), [(25, True), (30, False)])
 def test_stall_starts_with_the_first_datagram(first_datagram_s, is_stall):
     record = create_record()
