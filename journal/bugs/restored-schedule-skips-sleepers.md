@@ -6,9 +6,11 @@
 
 **Cause.** The wait was planned from the backup's version, which was training. The sensors' wakes came from the lost log.
 
-**Fix.** The restore takes the fleet's position from the gateways. It waits for the longest sleep if most hold no round, or another cohort, or if the lost rounds had brought the fleet so near the end that some sensors had no further invitation.
+**Fix.** The restore takes the fleet's position from the gateways. It waits for the longest sleep if most hold no round, or if the lost rounds had brought the fleet so near the end that some sensors had no further invitation.
 Waiting after every restore would be simpler, and would cost up to 12 hours also where [the position can be resumed](../recovery-ballot.md).
 
-**Cost.** A restore also waits if most gateways have lost their disks.
+**The first version also waited** whenever the gateways held another cohort, or had lost their disks. 21 of 1,000 seeded schedules then missed their limit of 90 s for the next round, with a longest sleep of 96 s. Gateways now report their step, and wiped ones are ignored.
+
+**Open.** If all gateways are wiped too, nothing shows that the fleet was idle, and only the turnout rule protects the rounds (`gateways_are_wiped_too`). The same holds if the fleet was in the review and the backup is not.
 
 **Test.** `test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitation`.

@@ -1,7 +1,6 @@
 """Restores after the loss of disks, on real processes."""
 
 import shutil
-import time
 from functools import partial
 
 import pytest
@@ -47,14 +46,6 @@ def lose_all_disks(cluster):
     )
 
 
-def wait_for_sleeping_sensors(cluster):
-    """Wiped gateways cannot tell whether the fleet was idle, so round 1 lasts for the longest sleep."""
-    cluster.wait_for_status(lambda status: status.progress)
-    remaining_s = cluster.client.get_status().progress.remaining_s
-    assert remaining_s < 50
-    time.sleep(max(0, remaining_s - 5))
-
-
 def test_nodes_wait_for_a_restore_after_each_loss_of_all_disks(cluster, tmp_path):
     backup, bundle, authority = tmp_path / "backup", tmp_path / "second", cluster.directory / "authority"
     cluster.run("operators", "issue", "second", "--role", "administrator", "-o", bundle)
@@ -66,7 +57,6 @@ def test_nodes_wait_for_a_restore_after_each_loss_of_all_disks(cluster, tmp_path
         cluster.run("restore", backup)
     result = cluster.run_json("restore", backup, "--after-disk-loss")
     assert result["version"] > last_version and result["is_quorum_partial"]
-    wait_for_sleeping_sensors(cluster)
     last_version = cluster.wait_for_round(counted_votes=5)["version"]
 
     lose_all_disks(cluster)
@@ -93,7 +83,6 @@ def test_second_bootstrap_must_be_declared_and_reuses_no_version(tmp_path):
             with pytest.raises(InputError, match=r"incarnation\.json: this cluster's log was started before"):
                 cluster.run("bootstrap")
             assert cluster.run_json(*command, "--after-disk-loss")["version"] // 2**24 == count
-            wait_for_sleeping_sensors(cluster)
             cluster.wait_for_round(counted_votes=6)
 
 

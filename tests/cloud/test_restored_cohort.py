@@ -63,6 +63,17 @@ def test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitatio
         assert int.from_bytes(record.counted).bit_count() == record.invited_count
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_restored_schedule_waits_although_the_gateways_are_wiped_too():
+    cluster = create_cohort_cluster()
+    backup = cluster.take_backup()
+    cluster.run_command(commands.Configure(rounds=1), is_immediate=True)
+    for gateway in cluster.gateways:
+        gateway.restore_disk({})
+    restore_after_disk_loss(cluster, backup)
+    assert cluster.state.open_round.wait_s >= cluster.state.cohort.plan.max_sleep_s
+
+
 def test_invitations_of_the_backup_would_stall_the_round(monkeypatch):
     monkeypatch.setattr(recovery, "build_resumed_cohort_parts", lambda *_: {})
     assert measure_stall_periods() > 4

@@ -125,7 +125,8 @@ class HeldVersion:
         if any(cohort.plan.has_spare_rounds() for cohort in cohorts):
             voters += open_voters
         cursors = {index: tuple(compute_cursors(part).tolist()) for index, part in self.round.cohorts.items()}
-        return CohortPosition(cohorts[0].plan.key, cohorts[0].progress.round_index, cursors, voters)
+        step = self.round.certified.version.publication.step
+        return CohortPosition(cohorts[0].plan.key, cohorts[0].progress.round_index, cursors, voters, step)
 
     def write_row(self, table: str) -> None:
         values = {ROUND_TABLE: self.round, ASSIGNMENT_TABLE: self.assignment, RELEASE_TABLE: self.release}

@@ -155,6 +155,7 @@ class CohortPosition(msgspec.Struct, frozen=True, array_like=True):
     round_index: RingIndex
     cursors: dict[int, tuple[RingIndex, RingIndex, RingIndex]]
     voters: list[Count]
+    step: Count = 0  # of the held version
 
 
 class ReviewKeys(Message, frozen=True):

@@ -6,6 +6,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from maskvote.aggregation.rounds import LearningState, initialize_state, restart_schedule, roll_back_state
 from maskvote.cloud.commands.estimated_summary import estimate_summary
@@ -127,12 +128,24 @@ def _find_rollback_target(state: ClusterState, number: int) -> _RollbackTarget:
     return _RollbackTarget(version.publication, summary, _find_release_source(state, version))
 
 
+def _reset_unvoted_levels(state: ClusterState, source: Publication) -> Publication:
+    """An adopted release is its own source, and its distillation has changed unvoted weights too.
+
+    Invariant: all versions have the same unvoted levels, since sensors receive only the voted ones.
+    """
+    settings = state.parameters.settings
+    levels = np.frombuffer(settings.initial_levels or state.version.publication.levels, np.uint8).copy()
+    levels[settings.voted_indexes] = np.frombuffer(source.levels, np.uint8)[settings.voted_indexes]
+    return msgspec.structs.replace(source, levels=levels.tobytes())
+
+
 def roll_back(state: ClusterState, version_number: int) -> Parts:
     """A version that had a release gets exactly that mask again. For any other, the worker computes one."""
     source, summary, release_source = _find_rollback_target(state, version_number)
     release = find_release(state, version_number)
     # The step never rises, or a version of an earlier schedule would end the current one.
     start = msgspec.structs.replace(source, step=min(source.step, state.learning.publication.step))
+    start = _reset_unvoted_levels(state, start)
     learning = roll_back_state(state.parameters.settings, state.learning, start, summary)
     number = state.version.number + 1
     if release is not None:
@@ -167,7 +180,7 @@ def fit_next_parameters(state: ClusterState, parameters: ClusterParameters) -> C
 def _restart_learning(state: ClusterState, start: Publication) -> LearningState:
     """The result has no teacher, because the new schedule's round counts are not chosen yet."""
     settings = msgspec.structs.replace(state.parameters.settings, review_round_count=0)
-    return restart_schedule(settings, state.learning, start)
+    return restart_schedule(settings, state.learning, _reset_unvoted_levels(state, start))
 
 
 def _list_radio_changes(command: Configure) -> dict[str, object]:

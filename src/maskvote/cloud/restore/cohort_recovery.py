@@ -4,9 +4,8 @@ The sensors that the backup would invite voted in the lost rounds, and sleep (jo
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from statistics import median_low
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -26,31 +25,18 @@ from maskvote.training.cohort import (
 )
 
 
-class _FleetRound(NamedTuple):
-    key: int
-    round_index: int
-
-
-def _find_fleet_round(positions: Mapping[int, CohortPosition | None]) -> _FleetRound | None:
-    """Return None unless most gateways are in a round of the same cohort."""
-    known = [position for position in positions.values() if position is not None]
-    for key, count in Counter(position.key for position in known).most_common(1):
-        if 2 * count > len(positions):
-            return _FleetRound(key, median_low(item.round_index for item in known if item.key == key))
-    return None
-
-
 def describe_lost_plan(
-    state: ClusterState, positions: Mapping[int, CohortPosition | None], max_sleeps_s: Iterable[float]
+    state: ClusterState, positions: Mapping[int, CohortPosition | None], max_sleeps_s: Mapping[int, float]
 ) -> LostPlan:
-    """`state` is the backup's. `max_sleeps_s` has each GatewayState.max_sleep_s."""
-    max_sleep_s = median_low([sleep_s for sleep_s in max_sleeps_s if sleep_s] or [0.0])
-    if (fleet_round := _find_fleet_round(positions)) is None:
+    """`state` is the backup's. A gateway with an empty disk has 0 in `max_sleeps_s`, and knows nothing."""
+    sleeps_s = {gateway: sleep_s for gateway, sleep_s in max_sleeps_s.items() if sleep_s}
+    if not sleeps_s:
+        return LostPlan()
+    max_sleep_s, known = median_low(sleeps_s.values()), list(filter(None, map(positions.get, sleeps_s)))
+    if 2 * len(known) <= len(sleeps_s):
         return LostPlan(max_sleep_s, is_idle=True)
-    round_count = state.parameters.settings.round_count  # Another cohort may be at any step.
-    if fleet_round.key == state.cohort.plan.key:
-        round_count = max(0, fleet_round.round_index - state.cohort.progress.round_index)
-    return LostPlan(max_sleep_s, round_count=round_count)
+    step = median_low(position.step for position in known)
+    return LostPlan(max_sleep_s, round_count=max(0, step - state.version.publication.step))
 
 
 def build_resumed_cohort_parts(
@@ -61,10 +47,13 @@ def build_resumed_cohort_parts(
     `positions` has every connected gateway. A majority decides the key and the round, and a single gateway
     only the cursors and used votes of its own districts. Without a majority the backup's cohort stays.
     """
-    if (fleet_round := _find_fleet_round(positions)) is None or not state.version.is_training:
-        return {}
     known = {gateway: position for gateway, position in positions.items() if position is not None}
-    key, round_index = fleet_round.key, fleet_round.round_index
+    if not known or not state.version.is_training:
+        return {}
+    key, count = Counter(position.key for position in known.values()).most_common(1)[0]
+    if 2 * count <= len(positions):
+        return {}
+    round_index = median_low(position.round_index for position in known.values() if position.key == key)
     if key == state.cohort.plan.key and round_index < state.cohort.progress.round_index:
         return {}
     cohort = Cohort(replace(state.cohort.plan, key=key), CohortProgress(round_index))

@@ -269,7 +269,7 @@ class Recoverer:
         record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
         change = build_command_change(state, self._anchor, operator, request, now_s, True, prepared)
-        lost_plan = describe_lost_plan(state, self.cohort_positions, self.max_sleeps_s.values())
+        lost_plan = describe_lost_plan(state, self.cohort_positions, self.max_sleeps_s)
         version_parts = build_version_change(
             state, state.learning, now_s, has_release=True, lost_plan=lost_plan
         ).parts

@@ -443,7 +443,7 @@ def _compute_pause_sleep_s(state: ClusterState, now_s: float) -> float:
 class LostPlan(NamedTuple):
     """In a restore, what the sensors' wakes were planned from.
 
-    The fleet was up to `round_count` rounds ahead of the backup. With `is_idle`, it may have had no round.
+    The fleet was `round_count` rounds ahead of the backup. With `is_idle`, it had no open round.
     """
 
     max_sleep_s: float = 0.0
