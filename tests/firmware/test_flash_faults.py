@@ -37,14 +37,61 @@ def test_no_save_fails_with_a_worn_block(function_name):
         run_with_worn_block(block_index, function_name)
 
 
+class FailureRecordingFlash(Flash):
+    """`failed_blocks` has the indexes of the blocks that have refused a write."""
+
+    failed_blocks = frozenset()
+
+    def program_bytes(self, offset, data):
+        if not (has_succeeded := super().program_bytes(offset, data)):
+            self.failed_blocks |= {offset // self.block_size_bytes}
+        return has_succeeded
+
+
 @pytest.mark.parametrize("function_name", ["program", "erase"])
 @pytest.mark.parametrize("block_index", [0, 1])
 def test_no_save_fails_with_a_worn_superblock(block_index, function_name):
-    sensor, rng = start_layers(), random.Random(block_index)
-    sensor.flash.worn_blocks[block_index] = function_name
+    """Only a directory's relocation writes to the superblock, so a block of each directory is worn too."""
+    sensor, rng = start_layers(flash=(flash := FailureRecordingFlash(25))), random.Random(block_index)
+    save_records(sensor, rng)
+    superblock = flash.data[: 2 * 4096]
+    revisions = [int.from_bytes(superblock[offset : offset + 4], "little") for offset in (0, 4096)]
+    flash.worn_blocks = {flash.data.index(name) // 4096: "erase" for name in (b"first_directory", b"small")}
+    flash.worn_blocks[block_index] = function_name
     for _ in range(100):
         contents = save_records(sensor, rng)
+    assert flash.failed_write_count and flash.data[: 2 * 4096] != superblock
+    is_appended_to = revisions[block_index] == max(revisions)
+    assert (block_index in flash.failed_blocks) == (is_appended_to and function_name == "program")
     assert sensor.start() is Status.OK and load_records(sensor) == contents
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_no_save_fails_once_a_worn_superblock_must_be_erased():
+    """With programs of 256 bytes, 16 relocations fill the superblock."""
+    sensor, rng = start_with_flash((4096, 256), extra_block_count=20), random.Random(0)
+    for _ in range(20):
+        sensor.flash.worn_blocks = {0: "erase", 1: "erase"}
+        sensor.flash.worn_blocks[sensor.flash.data.index(save_records(sensor, rng)["small"]) // 4096] = (
+            "erase"
+        )
+        for _ in range(40):
+            assert sensor.save_record("small", rng.randbytes(200))
+
+
+@pytest.mark.parametrize(
+    ("block_size_bytes", "extra_block_count"), [(2048, 0), (3072, 2), (6144, 2), (8192, 0)]
+)
+def test_a_flash_that_holds_the_directories_spares_its_superblock(block_size_bytes, extra_block_count):
+    sensor = start_with_flash((block_size_bytes, 16), extra_block_count)
+    superblock = sensor.flash.data[: 2 * block_size_bytes]
+    fill_records(sensor, random.Random(0))
+    assert sensor.flash.data[: 2 * block_size_bytes] == superblock
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_flash_with_small_blocks_spares_its_superblock():
+    test_a_flash_that_holds_the_directories_spares_its_superblock(1024, 0)
 
 
 def test_the_least_flash_moves_its_busiest_records_and_never_erases_its_superblock():

@@ -3,6 +3,7 @@
 import ctypes
 import random
 import re
+from bisect import bisect_right
 
 import pytest
 from msgspec.structs import replace
@@ -209,6 +210,28 @@ def start_with_flash(geometry, extra_block_count=0):
 def test_the_least_flash_holds_all_records_at_their_largest(geometry):
     for seed in range(4):
         fill_records(start_with_flash(geometry), random.Random(seed))
+
+
+def test_no_split_directory_takes_the_blocks_of_records():
+    fill_records(start_with_flash((2048, 8)), random.Random(113))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_no_split_root_directory_takes_the_blocks_of_records():
+    fill_records(start_with_flash((4352, 16)), random.Random(4006))
+
+
+def test_the_bounds_of_the_record_groups_are_those_of_their_records():
+    sizes_bytes, group_sizes_bytes = list_record_sizes(start_layers()), [0] * 4
+    for name, size_bytes in sizes_bytes.items():
+        if name.startswith(("batches", "download")):  # Their sizes vary.
+            size_bytes = MAX_INLINE_BYTES
+        content_bytes = size_bytes + 4 if size_bytes <= MAX_INLINE_BYTES else 8
+        group_sizes_bytes[bisect_right("djr", name[0])] += 8 + len(name) + content_bytes
+    source = generate_c_sources(create_blank_model(get_default_settings()))["sensor/startup.c"]
+    fixed_bytes = map(int, re.findall(r"#define GROUP_\d_SIZE_BYTES\W+(\d+)u", source))
+    clip_bytes = 25 * (CLIP_CAPACITY // CLIPS_PER_PAGE) + CLIP_CAPACITY, 0, 0, CLIP_CAPACITY
+    assert group_sizes_bytes == list(map(sum, zip(fixed_bytes, clip_bytes, strict=True)))
 
 
 @pytest.mark.parametrize("extra_block_count", [0, 2])

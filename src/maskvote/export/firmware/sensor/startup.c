@@ -6,22 +6,39 @@
 /* Bounds the names and the small records. littlefs fills at most half of each metadata pair, and at least a quarter. */
 #define METADATA_SIZE_BYTES 3072u
 #define WEAR_LEVELLING_BLOCK_COUNT 2
+#define VERSION_SIZE_BYTES                            \
+    (offsetof(maskvote_model_record, packed_levels) + \
+     MASKVOTE_PACKED_SIZE(MASKVOTE_VOTE_BIT_COUNT, MASKVOTE_LEVEL_BIT_COUNT))
+
+/* Upper bounds of each record group's metadata: 8 bytes and the name per record, and its content with the checksum if
+ * that can be inline, or else 8 bytes. test_storage.py compares them with the sizes of the records. */
+#define INLINE_BOUND_BYTES(size_bytes) ((size_bytes) < MASKVOTE_CACHE_SIZE_BYTES ? MASKVOTE_CACHE_SIZE_BYTES : 0u)
+#define GROUP_0_SIZE_BYTES (660u + 25 * MASKVOTE_CLIP_PAGE_COUNT + MASKVOTE_CLIP_CAPACITY)
+#define GROUP_1_SIZE_BYTES 619u
+#define GROUP_2_SIZE_BYTES 872u
+#define GROUP_3_SIZE_BYTES                                                                 \
+    (889u + MASKVOTE_CLIP_CAPACITY + 2 * INLINE_BOUND_BYTES(VERSION_SIZE_BYTES) +          \
+     INLINE_BOUND_BYTES(MASKVOTE_VOTE_SIZE_BYTES) + INLINE_BOUND_BYTES(sizeof(maskvote_model_record)) + \
+     INLINE_BOUND_BYTES(sizeof(maskvote_sounds_record)))
 
 typedef struct {
     uint32_t format, clip_capacity, sensor_index;
     uint8_t cluster_id[MASKVOTE_CLUSTER_ID_SIZE_BYTES];
 } owner_record;
 
+static uint32_t count_metadata_blocks(uint32_t block_size_bytes)
+{
+    return 2 * MASKVOTE_MAX(2, 4 * METADATA_SIZE_BYTES / block_size_bytes);
+}
+
 uint32_t maskvote_get_min_block_count(uint32_t block_size_bytes)
 {
-    const size_t version_bytes = offsetof(maskvote_model_record, packed_levels) +
-                                 MASKVOTE_PACKED_SIZE(MASKVOTE_VOTE_BIT_COUNT, MASKVOTE_LEVEL_BIT_COUNT);
     const struct {
         uint32_t record_count;
         size_t size_bytes;
     } groups[] = {
         {MASKVOTE_CLIP_PAGE_COUNT, sizeof(maskvote_clip_page)},
-        {2, version_bytes}, /* and the teacher */
+        {2, VERSION_SIZE_BYTES}, /* and the teacher */
         {1, sizeof(maskvote_model_record)},
         {1, sizeof(maskvote_sounds_record)},
         {1, MASKVOTE_MAX_UPLOAD_BYTES},
@@ -29,7 +46,7 @@ uint32_t maskvote_get_min_block_count(uint32_t block_size_bytes)
     };
     if (block_size_bytes < MIN_BLOCK_SIZE_BYTES || block_size_bytes % MASKVOTE_CACHE_SIZE_BYTES)
         return UINT32_MAX;
-    uint32_t block_count = 2 * MASKVOTE_MAX(2, 4 * METADATA_SIZE_BYTES / block_size_bytes);
+    uint32_t block_count = count_metadata_blocks(block_size_bytes);
     uint32_t spare_count = maskvote_count_record_blocks(block_size_bytes, sizeof(maskvote_download));
     for (size_t index = 0; index < sizeof groups / sizeof *groups; index++) {
         const uint32_t record_blocks = maskvote_count_record_blocks(block_size_bytes, groups[index].size_bytes);
@@ -68,6 +85,32 @@ static maskvote_status validate_board(const maskvote_board *board)
                                                                                 : MASKVOTE_OK;
 }
 
+/* Return the fewest directories that fit half a block each, or 0 if four are too few. littlefs never splits
+ * those, so that they take exactly two blocks each. */
+static uint8_t count_required_directories(uint32_t block_size_bytes)
+{
+    const uint32_t limit_bytes = block_size_bytes / 2;
+    const uint32_t first_bytes = GROUP_0_SIZE_BYTES + GROUP_1_SIZE_BYTES;
+    const uint32_t second_bytes = GROUP_2_SIZE_BYTES + GROUP_3_SIZE_BYTES;
+    if (first_bytes + second_bytes <= limit_bytes)
+        return 1;
+    if (MASKVOTE_MAX(first_bytes, second_bytes) <= limit_bytes)
+        return 2;
+    const uint32_t group_bytes = MASKVOTE_MAX(MASKVOTE_MAX(GROUP_0_SIZE_BYTES, GROUP_1_SIZE_BYTES),
+                                              MASKVOTE_MAX(GROUP_2_SIZE_BYTES, GROUP_3_SIZE_BYTES));
+    return group_bytes <= limit_bytes ? MASKVOTE_RECORD_GROUP_COUNT : 0;
+}
+
+static maskvote_status mount_board_storage(maskvote_storage *storage, const maskvote_board *board)
+{
+    const uint32_t block_size_bytes = board->flash_block_size_bytes;
+    const uint32_t extra_count = board->flash_block_count - maskvote_get_min_block_count(block_size_bytes);
+    const uint8_t directory_count = count_required_directories(block_size_bytes);
+    const bool has_capacity = 2u * (directory_count + 1) <= count_metadata_blocks(block_size_bytes) + extra_count;
+    return maskvote_mount_storage(storage, board, extra_count >= WEAR_LEVELLING_BLOCK_COUNT,
+                                  has_capacity ? directory_count : 0);
+}
+
 /* Another sensor's vote or journal must never be sent under this sensor's key. */
 static maskvote_status claim_storage(maskvote_storage *storage, const maskvote_config *config)
 {
@@ -91,10 +134,7 @@ maskvote_status maskvote_load_sensor(maskvote_sensor *sensor, const maskvote_boa
     if (status == MASKVOTE_OK)
         status = maskvote_start_crypto() ? maskvote_parse_image(&sensor->config, image) : MASKVOTE_CRYPTO_FAILED;
     if (status == MASKVOTE_OK)
-        status = maskvote_mount_storage(storage, board,
-                                        board->flash_block_count >=
-                                            maskvote_get_min_block_count(board->flash_block_size_bytes) +
-                                                WEAR_LEVELLING_BLOCK_COUNT);
+        status = mount_board_storage(storage, board);
     if (status == MASKVOTE_OK)
         status = claim_storage(storage, &sensor->config);
     if (status != MASKVOTE_OK)

@@ -5,10 +5,6 @@
 #define UNREADABLE_BYTE 0xA5 /* It differs from erased flash, so that littlefs does not program the unit again. */
 #define ERASE_CYCLES_PER_RELOCATION 500
 #define MAX_PATH_SIZE_BYTES 32
-/* littlefs cannot relocate its root directory, so the records are in one or two others. The names from this letter on
- * take the second. Each then fits half of a 4 KiB block, so that littlefs does not split it. */
-#define SECOND_DIRECTORY_INITIAL 'j'
-#define MIN_SINGLE_DIRECTORY_BLOCK_BYTES 4097u
 
 const char *const maskvote_download_names[] = {"download_0", "download_1"};
 
@@ -97,26 +93,34 @@ static const char *build_path(const maskvote_storage *storage, const char *name,
 {
     if (!storage->directory_count)
         return name;
-    path[0] = storage->directory_count > 1 && name[0] >= SECOND_DIRECTORY_INITIAL ? '1' : '0';
+    const int group_index = (name[0] >= 'd') + (name[0] >= 'j') + (name[0] >= 'r');
+    path[0] = (char)('0' + group_index * storage->directory_count / MASKVOTE_RECORD_GROUP_COUNT);
     path[1] = '/';
     strcpy(path + 2, name);
     return path;
 }
 
-/* A flash that has its owner in the root directory keeps all of its records there. */
-static void prepare_directories(maskvote_storage *storage)
+/* A flash with an owner keeps its layout. The owner's path differs for each `directory_count`. */
+static void prepare_directories(maskvote_storage *storage, uint8_t new_directory_count)
 {
-    if (maskvote_has_record(storage, MASKVOTE_OWNER_RECORD))
-        return;
-    storage->config.block_cycles = ERASE_CYCLES_PER_RELOCATION;
-    storage->directory_count = storage->config.block_size < MIN_SINGLE_DIRECTORY_BLOCK_BYTES ? 2 : 1;
+    storage->directory_count = MASKVOTE_RECORD_GROUP_COUNT;
+    while (!maskvote_has_record(storage, MASKVOTE_OWNER_RECORD)) {
+        if (!storage->directory_count) {
+            storage->directory_count = new_directory_count;
+            break;
+        }
+        storage->directory_count /= 2;
+    }
+    if (storage->directory_count)
+        storage->config.block_cycles = ERASE_CYCLES_PER_RELOCATION;
     for (char path[] = "0"; path[0] < '0' + storage->directory_count && !storage->failure; path[0]++) {
         const int error = lfs_mkdir(&storage->file_system, path);
         record_result(storage, !error || error == LFS_ERR_EXIST);
     }
 }
 
-maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board, bool levels_wear)
+maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board, bool levels_wear,
+                                       uint8_t new_directory_count)
 {
     memset(storage, 0, sizeof *storage);
     storage->board = board;
@@ -144,7 +148,7 @@ maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote
     if (error == LFS_ERR_INVAL && !storage->is_new)
         record_status(storage, MASKVOTE_FOREIGN_GEOMETRY);
     record_result(storage, !error);
-    prepare_directories(storage);
+    prepare_directories(storage, new_directory_count);
     return storage->failure;
 }
 

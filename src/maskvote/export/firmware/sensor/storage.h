@@ -11,6 +11,9 @@
  * save erases as many. */
 #define MASKVOTE_CACHE_SIZE_BYTES 256
 #define MASKVOTE_OWNER_RECORD "owner" /* the first one that is saved */
+/* littlefs cannot relocate its root directory, so the records are in others where possible. Those share equally the
+ * groups of names that start with a to c, d to i, j to q, and r to z. */
+#define MASKVOTE_RECORD_GROUP_COUNT 4
 
 typedef struct {
     const maskvote_board *board;
@@ -18,7 +21,7 @@ typedef struct {
     maskvote_status failure;
     bool is_new;             /* The region had no file system at this start. */
     bool has_failed_write;   /* The board has failed to program or erase a block since this start. */
-    uint8_t directory_count; /* 0 if the records are in the root directory, as release 0.4.0 stored them */
+    uint8_t directory_count; /* 0 if the records are in the root directory */
     lfs_t file_system;
     lfs_file_t file;
     struct lfs_config config;
@@ -31,8 +34,9 @@ typedef struct {
 extern const char *const maskvote_download_names[MASKVOTE_MAX_GATEWAY_COUNT];
 
 /* littlefs moves its metadata at intervals. With records in the root directory, that takes two more blocks, and needs
- * `levels_wear`. */
-maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board, bool levels_wear);
+ * `levels_wear`. `new_directory_count` is 0, 1, 2 or 4, and applies only to a flash without an owner. */
+maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board, bool levels_wear,
+                                       uint8_t new_directory_count);
 
 static inline int64_t maskvote_read_counter_ms(const maskvote_storage *storage)
 {
