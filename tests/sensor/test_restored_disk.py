@@ -2,10 +2,13 @@
 
 import pytest
 
+from maskvote.protocol.label_pages import compute_batch_checksum
 from maskvote.protocol.sensor_messages import Section, encode_sections, encode_usage
 from maskvote.sensor.agent import WakeResult
+from tests.sensor.device_harness import Device, record_nights
 from tests.sensor.radio_harness import MemoryStore, RadioNetwork
 from tests.sensor.test_reconnection import create_header, replace_replies
+from tests.sensor.test_restarts import create_field_network
 
 
 def boot_restored_sensor(network, rows):
@@ -71,3 +74,37 @@ def test_a_forged_usage_costs_only_that_gateways_share():
     assert results == [WakeResult.NOT_INVITED, WakeResult.VOTE_NEEDED]
     network.clock.advance_time(3720)
     assert WakeResult.OVER_BUDGET not in {network.run_operation(agent.fetch) for _ in range(3)}
+
+
+def repeat_first_night_after_image(night_count, **options):
+    """Record `night_count` quiet nights, restore the disk from before them, and record a loud night.
+
+    The device's clock restarts at each boot, so its stamps count only planned sleeps. Return the network.
+    """
+    network = create_field_network(**options)
+    device = Device(network, True, lambda: -network.clock.time_s)
+    for _ in range(3):
+        device.run_wake()
+    image = dict(device.agent.host.store.rows)
+    for _ in range(night_count):
+        device.run_wake(lambda agent: record_nights(agent, [-3]))
+    quiet_batch = device.agent.journal.entries[0].batch
+    device.agent.host.store.rows = image
+
+    def record_loud_night(agent):
+        record_nights(agent, [3])
+        if compute_batch_checksum(agent.journal.entries[0].batch) != compute_batch_checksum(quiet_batch):
+            pytest.fail("the loud night must have the number and the stamps of the first quiet one")
+
+    device.run_wake(record_loud_night)
+    return network
+
+
+@pytest.mark.parametrize("night_count", [2, 5])
+def test_a_restored_sensor_that_repeats_the_stamps_of_a_batch_starts_a_new_journal(night_count):
+    assert len(repeat_first_night_after_image(night_count).events["journal_replaced"]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_restore_that_repeats_the_stamps_of_the_last_boot_is_noticed():
+    assert repeat_first_night_after_image(1).events["journal_replaced"]

@@ -198,7 +198,9 @@ class ReportQueue:
         ]
         return sorted(sensors, key=lambda sensor: -self._sensors[sensor].sequences[-1])
 
-    def add_report(self, forwarded: ForwardedReport, report: Report, now_s: int) -> Receipt | None:
+    def add_report(
+        self, forwarded: ForwardedReport, report: Report, now_s: int, is_query: bool = False
+    ) -> Receipt | None:
         """Return None if the sensor has filled its quota with reports that the cloud lacks, or its share.
 
         A report that only one cloud node has must stay. It counts only for a sensor beyond its share, so
@@ -219,7 +221,7 @@ class ReportQueue:
         )
         value = _encode_row(row)
         # A conflicting report is stored too, since the sensor may doubt the receipt.
-        is_conflict = self._is_conflict(state, report, row.checksums)
+        is_conflict = self._is_conflict(state, report, row.checksums, is_query)
         is_conflict |= self._conflicting_journals.get(forwarded.sensor) == report.journal_id
         latest = self._read_rows(state.sequences[-1], state.sequences[-1] + 1) if state.sequences else []
         if not (latest and _is_repetition(latest[0][1].report, forwarded)):
@@ -341,14 +343,18 @@ class ReportQueue:
             received_s = 0 if correction.step_s is None else limit_time_s(row.received_s + correction.step_s)
         return replace(row.report, received_s=received_s, sequence=sequence)
 
-    def _is_conflict(self, state: _SensorState, report: Report, checksums: list[bytes]) -> bool:
+    def _is_conflict(
+        self, state: _SensorState, report: Report, checksums: list[bytes], is_query: bool
+    ) -> bool:
         """Whether the sensor has continued its journal from an old disk, and so reuses boots or numbers.
 
         It reads at most one row for each of the report's batches, whose `checksums` these are.
         """
         if report.journal_id != state.journal_id:
             return False
-        has_own_stamp = not report.batches or report.stamp != report.batches[0].end
+        # Only a query with one batch and no token can carry that batch's stamp instead of the current one.
+        is_shortest = is_query and len(report.batches) == 1 and report.token is None
+        has_own_stamp = not is_shortest or report.stamp != report.batches[0].end
         if has_own_stamp and report.stamp.boot < state.boot:
             return True
         expected = dict(enumerate(checksums, report.first_number))

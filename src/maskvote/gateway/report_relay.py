@@ -43,7 +43,7 @@ class ReportRelay:
         A malformed report gets no receipt, and the rest of the request is served.
         """
         sections, data = {}, request.sections.get(RequestSection.REPORT)
-        if data is not None and (receipt := self._store_report(sensor, request.held_release, data)):
+        if data is not None and (receipt := self._store_report(sensor, request, data)):
             sections[Section.RECEIPT] = encode_receipt(receipt)
         if not request.is_query:
             self.contacts.record_fetch(sensor, request.held_release, request.label_cursor)
@@ -53,11 +53,12 @@ class ReportRelay:
             sections[Section.TOKEN] = self._token
         return sections
 
-    def _store_report(self, sensor: int, held_release: int, data: bytes) -> Receipt | None:
+    def _store_report(self, sensor: int, request: FetchRequest, data: bytes) -> Receipt | None:
+        held_release = request.held_release
         forwarded = messages.ForwardedReport(sensor, self._get_key_generation(sensor), held_release, data)
         try:
             report = decode_report(data, held_release)
-            receipt = self.queue.add_report(forwarded, report, self.contacts.get_time_s())
+            receipt = self.queue.add_report(forwarded, report, self.contacts.get_time_s(), request.is_query)
         except ValueError:
             self._host.counters["rejected_malformed_section"] += 1
             return None
