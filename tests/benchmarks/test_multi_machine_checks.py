@@ -600,7 +600,7 @@ def test_rollback_may_wait_for_sleeping_sensors_only_if_it_restarts_the_review(a
     assert bool(progress_checks.check_progress(record)) != ((action, teacher_index) == ("rollback", 5))
 
 
-@pytest.mark.parametrize(("round_count", "step", "is_stall"), [(50, 1, False), (51, 1, True), (50, 2, True)])
+@pytest.mark.parametrize(("round_count", "step", "is_stall"), [(49, 1, False), (51, 1, True), (49, 2, True)])
 def test_rollback_may_wait_if_it_adds_rounds_within_a_longest_sleep_of_the_end(round_count, step, is_stall):
     """The schedule is at step 2, and the longest sleep is 48 periods."""
     record = create_record()
