@@ -2,6 +2,11 @@
 
 import re
 
+OVERDUE_STAGE_ADVICE = (
+    "Read the comparison in `maskvote releases show VERSION`. Then `maskvote approve` deploys the staged "
+    "release, and `maskvote rollback` to the deployed one stops it."
+)
+
 # The first match applies, so causes precede their effects. Followers get the leader's reason only as text.
 _ADVICE_BY_PATTERN = {
     r"log has forked": (

@@ -10,6 +10,8 @@ from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
 from maskvote.protocol.backhaul_messages import RadioUse
 
+MAX_LISTED_GATEWAYS = 10
+
 
 def _count_sensors_by_gateways(state: ClusterState) -> Counter[tuple[int, ...]]:
     counts: Counter[tuple[int, ...]] = Counter()
@@ -48,4 +50,5 @@ def summarize_radio(state: ClusterState, reports: Mapping[int, RadioUse]) -> Rad
         partial_gateway_count=len(partial_gateways),
         duty_cycles={index: use.duty_cycle for index, use in reports.items()},
         gateway_duty_cycle=state.parameters.radio.gateway_duty_cycle if state.parameters.radio else 1.0,
+        partial_gateways=sorted(partial_gateways)[:MAX_LISTED_GATEWAYS],
     )

@@ -4,7 +4,7 @@ import bisect
 
 import numpy as np
 
-from maskvote.cloud.api.advice import find_advice
+from maskvote.cloud.api.advice import OVERDUE_STAGE_ADVICE, find_advice
 from maskvote.cloud.api.radio_summary import summarize_radio
 from maskvote.cloud.api.views import Health, NodeRow, NodeState, RoundProgress, Status
 from maskvote.cloud.field.tables import get_calendar
@@ -57,6 +57,9 @@ def build_status(node: CloudNode) -> Status:
     if node.holds_fleet_secret and log.is_caught_up and not keyless:
         reason += "; the sensor keys are sealed: delete fleet.secret from each cloud node, and restart it"
     progress = _build_progress(node, round_status) if log.is_caught_up else None
+    advice = find_advice(reason if health == "stalled" else absence)
+    if not advice and progress is not None and progress.is_stage_overdue:
+        advice = OVERDUE_STAGE_ADVICE
     return Status(
         node=get_cloud_name(node.index),
         is_from_leader=log.is_leader,
@@ -73,7 +76,7 @@ def build_status(node: CloudNode) -> Status:
         delayed_round=delayed_round,
         commit_index=log.commit_index,
         are_reports_current=node.reports.is_current and not node.reports.replays.list_awaited_gateways(),
-        advice=find_advice(reason if health == "stalled" else absence),
+        advice=advice,
     )
 
 

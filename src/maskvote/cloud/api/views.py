@@ -83,6 +83,7 @@ class RadioSummary(msgspec.Struct, frozen=True):
     partial_gateway_count: int = 0
     duty_cycles: dict[int, float] = {}  # the share of the last hour in which each gateway transmitted
     gateway_duty_cycle: float = 1.0  # their limit
+    partial_gateways: list[int] = []  # the first indexes of those that `partial_gateway_count` counts
 
 
 class Status(msgspec.Struct, frozen=True):
