@@ -74,3 +74,13 @@ The plan had [omitted an adopted voter's airtime](duty-cycle.md#voters-without-a
 if the roles follow the clips' positions again.
 
 **Honest suspects after each retrain.** Its script had never finished. It now ran all 12 schedules on 85cd8f9f, and listed the 3 tampered sensors and no honest one after each.
+
+## Later changes to the tests of alarms
+
+| Test | Verdict |
+|---|---|
+| A sensor of 0.3.0 is `silent`, where the test expected no alarm | Not lowered. The known issue was the false note, which is fixed. The documented rule makes a sensor without scores `silent`, and this one detects no leak, so the earlier expectation contradicted it. The upgrade guide now says so |
+| A group that is too wide to close | As strict. Its successor requires that the sensor at 1,140 m stays open and unlabelled, and the chain's test now has exact groups. Both fail with six radii |
+| The reference model's rule for rescored nights | It equals the docs for one rescoring. It keeps one earlier score as the product does, so both break the documented rule after two, and the model test cannot see that. `after_several_rescorings` now shows it as an expected failure |
+| A detecting seed, from 17 to 18 | Not lowered. The model test stopped skipping some rescorings, which changed the histories. Both seeds agree with the model, and only 18 detects the mutation |
+| The script for the first release's wait has a faint clip | As strict for faint leaks, and a loud one must now alarm in a rollout. It passes, as does its control, and fails on real processes if the rule is never provisional |

@@ -8,3 +8,7 @@
 The event does not record whether its night was uncertain, so a derived threshold that rises above that night's score can still act as such a revision.
 
 **Test.** `test_spare_clips_let_no_provisional_rule_end_an_uncertain_alarm`.
+
+**Still open.** An independent check reproduced the derived threshold's case: `test_a_higher_threshold_alone_ends_no_uncertain_alarm` is an expected failure.
+We tried to judge the event's night as uncertain only if it still is. That passed this test and the existing ones of the alarm rule and IDs, but late clips that make a low night certain then no longer undo its alarm, which needs no change of threshold.
+`test_late_clips_that_make_a_low_night_certain` now rejects that fix. The event must store the night's certainty, or the node must compute it from the night's first batches.

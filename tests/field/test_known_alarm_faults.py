@@ -1,13 +1,27 @@
 """Alarms, groups and evaluations with open bugs (README.md#known-issues)."""
 
+from unittest.mock import patch
+
+import numpy as np
 import pytest
 
+from maskvote.cloud.field import stage_monitor
+from maskvote.cloud.field.alarm_changes import evaluate_night
+from maskvote.cloud.field.monitor import FleetMonitor
+from maskvote.cloud.field.update_scheduler import UpdateScheduler
+from maskvote.cloud.reports.backup_pages import export_pages
 from maskvote.cloud.state import commands
+from maskvote.cloud.state.stages import release_candidate
 from maskvote.errors import InputError
-from tests.dispatch.dispatch_harness import DispatchCluster
+from maskvote.field.nights import AlarmRule, AlarmState, Night
+from maskvote.field.stage_comparison import ClipGroup
+from maskvote.protocol.field_messages import LabelValue
+from tests.dispatch.dispatch_harness import DispatchCluster, format_day
+from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
 from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.field.random_histories import check_history
 from tests.field.recording_sensor import RecordingSensor
+from tests.field.test_release_origins import commit_releases, report_quiet_scores, stage_release
 
 REASON = "README.md#known-issues"
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
@@ -46,3 +60,126 @@ def test_an_alarm_that_is_derived_again_after_a_restore_accepts_its_earlier_id()
 def test_plain_files_give_the_right_alarms_under_clock_faults(tmp_path, monkeypatch, seed):
     result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", False)
     assert not result["wrong_lists"], result["states"]
+
+
+@pytest.fixture
+def model_cluster():
+    with patch_cloud_nodes():
+        yield ModelCluster((0, 1000))
+
+
+def take_full_backup(cluster):
+    return cluster.take_backup(), list(export_pages(cluster.leader.reports)[1])
+
+
+def restore_with_replay(cluster, backup):
+    """Defer the derivation until the replay is complete, as a backlog does."""
+    with patch.object(FleetMonitor, "_sweep_sensors"), patch.object(UpdateScheduler, "schedule_step"):
+        cluster.restore_backup(*backup)
+        cluster.scheduler.run_for(20)
+    cluster.restart_servers()
+    cluster.wait_until_settled()
+    cluster.set_threshold(0)
+    cluster.wait_until_settled()
+
+
+@pytest.mark.parametrize("release_count", [1, pytest.param(2, marks=known_issue)])
+def test_a_replay_ends_no_alarm_after_several_rescorings(model_cluster, release_count):
+    """A record keeps only one earlier score of each batch."""
+    cluster = model_cluster
+    cluster.report_nights(0, "LLL")
+    backup = take_full_backup(cluster)
+    for day in (1, 2, 3):
+        cluster.add_night(day, "L")
+    for _ in range(release_count):
+        cluster.deploy_release()
+        cluster.rescore_nights(0, "QQL")
+    assert cluster.list_history() == ["1 leak"]
+    restore_with_replay(cluster, backup)
+    assert cluster.list_history() == ["1 leak"]
+
+
+@pytest.mark.parametrize("release_count", [1, pytest.param(2, marks=known_issue)])
+def test_a_rollout_ends_no_alarm_after_several_rescorings(model_cluster, release_count):
+    cluster = model_cluster
+    cluster.report_nights(0, "LLL")
+    cluster.start_rollout()
+    for day in (1, 2, 3):
+        cluster.add_night(day, "L")
+    for _ in range(release_count):
+        cluster.deploy_release()
+        cluster.rescore_nights(0, "QQL")
+    cluster.set_threshold(0)
+    cluster.wait_until_settled()
+    assert cluster.list_history() == ["1 leak"]
+
+
+@pytest.mark.parametrize("has_stage_in_backup", [True, pytest.param(False, marks=known_issue)])
+def test_a_replay_ends_no_alarm_by_a_discarded_stage(model_cluster, has_stage_in_backup):
+    cluster = model_cluster
+    cluster.report_nights(0, "LLLFF")
+    backup, number = take_full_backup(cluster), stage_release(cluster)
+    if has_stage_in_backup:
+        backup = take_full_backup(cluster)
+    report_quiet_scores(cluster, number)
+    assert cluster.list_history() == ["1 leak"]
+    restore_with_replay(cluster, backup)
+    assert cluster.list_history() == ["1 leak"]
+
+
+@pytest.mark.parametrize("has_spare_clips", [False, pytest.param(True, marks=known_issue)])
+def test_a_higher_threshold_alone_ends_no_uncertain_alarm(model_cluster, has_spare_clips):
+    """The last night is certain, and scores between the two thresholds with and without the spare clips."""
+    cluster = model_cluster
+    cluster.set_threshold(0)
+    cluster.report_nights(0, "??F")
+    if has_spare_clips:
+        cluster.report_batches(0, [create_batch("F", get_time_s(0, 3))])
+    cluster.wait_until_settled()
+    assert cluster.list_history() == ["1 uncertain"]
+    cluster.set_threshold(12)
+    cluster.wait_until_settled()
+    assert cluster.list_history() == ["1 uncertain"]
+
+
+def test_late_clips_that_make_a_low_night_certain_undo_its_uncertain_alarm():
+    """Its event equals that of the previous test, so a fix must store the night's certainty."""
+    events, rule = [], AlarmRule(160, 3)
+    nights = [Night(number, 152, True, number) for number in (1, 2, 3)]
+    evaluate_night(events, nights, rule, 10, is_latest=True)
+    nights[-1] = nights[-1]._replace(clip_count=3, is_uncertain=False)
+    evaluate_night(events, nights, rule, 20, is_latest=True)
+    assert [event.state for event in events] == [AlarmState.UNCERTAIN, AlarmState.CLEAR]
+
+
+@pytest.mark.parametrize("is_surveyed", [True, pytest.param(False, marks=known_issue)])
+def test_a_stage_omits_the_labels_that_the_deployed_release_has_inferred(
+    model_cluster, monkeypatch, is_surveyed
+):
+    """Those nights have `no_leak` only because it scored them as quiet, so only the staged one can err.
+
+    Omitting only those labels deploys worse releases (journal/bugs/stage-counts-selected-labels.md).
+    """
+    monkeypatch.setattr(stage_monitor, "list_sampled_sensors", lambda *_: np.array([0]))
+    cluster = model_cluster
+    cluster.deploy_release()
+    cluster.scripts[0].release = cluster.take_snapshot().release_number
+    cluster.report_nights(0, "LLL")
+    cluster.close_alarms("0-1", repaired=format_day(0, 7))
+    for day in (1, 2, 3):
+        cluster.add_night(day, "Q")
+    assert cluster.fetch_labels(0)[3:5] == [LabelValue.NO_LEAK] * 2
+    if is_surveyed:
+        cluster.import_labels((0, 1, 2, LabelValue.NO_LEAK))
+    cluster.run_command(commands.Configure(stages="always"))
+    cluster.run_command(commands.RevokeSensors([cluster.sensors[1].name]), is_immediate=True)
+    candidate = cluster.state.releases.deployed.replace_number(cluster.state.version.number)
+    commit_releases(cluster, lambda state: release_candidate(state, candidate))
+    script = cluster.scripts[0]
+    script.release = cluster.state.releases.staged_release.number
+    script.batches[3:5] = [create_batch("L", get_time_s(day)) for day in (1, 2)]
+    cluster.run_fetch(0, 0)
+    cluster.wait_until_settled()
+    counts = cluster.leader.field.stages._sample.counts.sum(axis=0)
+    assert counts[ClipGroup.LEAK].tolist() == [3, 3, 3]
+    assert counts[ClipGroup.NO_LEAK].tolist() == ([2, 0, 2] if is_surveyed else [0, 0, 0])
