@@ -69,6 +69,21 @@ def test_later_reports_do_not_extend_a_replay(cluster):
     assert pass_barrier(cluster) == [] and len(cluster.list_numbers(0, sensor=2)) < 200
 
 
+def test_a_gateway_that_reconnects_without_an_upload_is_named_and_prevents_no_backup(monkeypatch):
+    cluster = RestoredCluster()
+    cluster.scheduler.run_for(5)
+    monkeypatch.setattr(report_uploader.ReportUploader, "_handle_request", lambda *_: None)
+    reports, statuses = cluster.leader.reports, []
+    for _ in range(4):
+        restart_machines(cluster.gateways[0])
+        number = reports.catch_up.start_barrier()
+        cluster.scheduler.run_for(8)
+        statuses.append(build_status(cluster.leader))
+    assert reports.catch_up.is_barrier_passed(number)
+    assert not statuses[0].are_reports_current and "upload is awaited: gateway-0" in statuses[0].reason
+    assert statuses[-1].are_reports_current and "is awaited" not in statuses[-1].reason
+
+
 @pytest.mark.parametrize("fault", ["gateway_down", "endless"])
 def test_a_replay_that_does_not_end_is_named_and_prevents_no_backup(cluster, monkeypatch, fault):
     cluster.scheduler.run_for(3)

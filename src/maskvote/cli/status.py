@@ -63,19 +63,22 @@ def _find_unready_nodes(client: "ApiClient") -> str | None:
         return status.reason
     unready = [row.node for row in status.gateways if row.state in ("down", "catching_up")]
     down = {row.node for row in status.clouds if row.state == "down"}
+    reports_reason = ""  # It names the gateways that a node awaits.
     # The leader knows that a cloud node is connected, but only that node knows that it has caught up.
     for row in status.clouds:
         own_status = client.get_node_status(row.client_address)
         is_current = own_status and own_status.is_caught_up and own_status.commit_index >= status.commit_index
         if row.state == "down" or own_status is None or not (is_current and own_status.are_reports_current):
             unready.append(row.node)
+            if own_status and is_current and not own_status.are_reports_current:
+                reports_reason = reports_reason or f"; {row.node}: {own_status.reason}"
         elif row.state != "leader":  # Without a link between the followers, the leader cannot be restarted.
             unready += [
                 f"the link from {row.node} to {peer.node}"
                 for peer in own_status.clouds
                 if peer.state == "down" and peer.node not in down
             ]
-    return f"not ready: {', '.join(unready)}" if unready else None
+    return f"not ready: {', '.join(unready)}{reports_reason}" if unready else None
 
 
 def format_status(status: "Status") -> str:

@@ -50,9 +50,11 @@ class BackupWriter:
             bucket_counts.add(catch_up.count_required_buckets())
             if clock.get_time_s() > deadline_s:
                 self._unfinished_barrier, self._retry_deadline_s = barrier, deadline_s + RETRY_INTERVAL_S
-                if self._node.reports.is_current and self._node.reports.replays.list_awaited_gateways():
+                awaited = self._node.reports.replays.list_awaited_gateways()
+                if self._node.reports.is_current and awaited:
+                    names = ", ".join(map(get_gateway_name, awaited[:MAX_UNREAD_GATEWAY_COUNT]))
                     raise ReportsPendingError(
-                        "this cloud node is still reading the gateways' earlier reports"
+                        f"this cloud node is still reading the gateways' earlier reports: {names}"
                     )
                 is_advancing = len(bucket_counts - {0}) > 1
                 error_type = ReportsPendingError if is_advancing else NotLeaderError

@@ -49,6 +49,9 @@ def build_status(node: CloudNode) -> Status:
         reason += link_faults
     if keyless not in reason:  # It may be why the round is delayed.
         reason += keyless
+    # Each connection begins in this state, so it does not degrade the health.
+    unanswered = list(map(get_gateway_name, node.reports.replays.list_unanswered_gateways()))
+    reason += _format_names("gateways whose first upload is awaited", unanswered)
     if log.is_caught_up and list_missing_report_keys(node.state):
         reason += (
             "; the cloud lacks report keys, so gateways could forge reports "

@@ -22,6 +22,7 @@ class _Replay:
     deadline_s: float
     activity_s: float
     cursor: QueueCursor | None = None
+    is_unanswered: bool = False  # No upload has followed the latest request.
 
 
 class ReplayTracker:
@@ -31,20 +32,28 @@ class ReplayTracker:
         self, clock: Clock, cursors: Mapping[int, QueueCursor], is_queued: Callable[[int], bool]
     ) -> None:
         self._clock, self._cursors, self._is_queued = clock, cursors, is_queued
-        self._replays: dict[int, _Replay] = {}  # by gateway
-        for gateway, cursor in cursors.items():
-            if cursor.is_replaying:
-                self.handle_request(gateway)
+        now_s = clock.get_time_s()
+        self._replays = {
+            gateway: _Replay(now_s + MAX_REPLAY_S, now_s)
+            for gateway, cursor in cursors.items()
+            if cursor.is_replaying
+        }
 
-    def handle_request(self, gateway: int) -> None:
-        """Only the gateway's first upload shows whether this node's disk is old."""
+    def handle_request(self, gateway: int, is_retry: bool) -> None:
+        """Only the gateway's first upload shows whether this node's disk is old.
+
+        Invariant: reconnects without an upload renew the timeout once. A retry always follows an upload.
+        """
         now_s = self._clock.get_time_s()
         replay = self._replays.setdefault(gateway, _Replay(now_s + MAX_REPLAY_S, now_s))
-        replay.activity_s, replay.cursor = now_s, None
+        if is_retry or not replay.is_unanswered:
+            replay.activity_s = now_s
+        replay.cursor, replay.is_unanswered = None, True
 
     def handle_upload(self, gateway: int, cursor: QueueCursor) -> None:
         replay = self._replays[gateway]
         replay.activity_s, replay.cursor = self._clock.get_time_s(), cursor
+        replay.is_unanswered = False
 
     def reset_gateway(self, gateway: int) -> None:
         """This node has lost reports, so a new replay gets its whole time."""
@@ -63,6 +72,10 @@ class ReplayTracker:
     def list_replaying_gateways(self) -> list[int]:
         """Return the awaited gateways that have said so."""
         return [gateway for gateway in self.list_awaited_gateways() if self._replays[gateway].cursor]
+
+    def list_unanswered_gateways(self) -> list[int]:
+        """Return the awaited gateways that have no stored upload in their session."""
+        return [gateway for gateway in self.list_awaited_gateways() if not self._replays[gateway].cursor]
 
     def select_unfinished_gateways(self, gateways: Iterable[int]) -> list[int]:
         """Return those whose replay is not known to have ended, whether or not it is awaited."""
