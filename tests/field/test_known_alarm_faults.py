@@ -3,8 +3,11 @@
 from unittest.mock import patch
 
 import numpy as np
+from contextlib import suppress
+
 import pytest
 
+from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.field import stage_monitor
 from maskvote.cloud.field.alarm_changes import evaluate_night
 from maskvote.cloud.field.monitor import FleetMonitor
@@ -52,6 +55,23 @@ def test_an_alarm_that_is_derived_again_after_a_restore_accepts_its_earlier_id()
     cluster.restore_after_disk_loss(backup)
     cluster.wait_for(cluster.get_alarm)
     cluster.run_action(commands.AcknowledgeAlarms, alarm_id.removeprefix(cluster.prefix))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason=REASON)
+def test_the_leader_does_not_refuse_an_id_that_a_follower_has_listed(monkeypatch):
+    """It may accept the command, or have the client repeat it."""
+    cluster = DispatchCluster()
+    leader, gateway = cluster.clouds[cluster.leader.index].name, cluster.gateways[0].name
+    follower = (cluster.leader.index + 1) % 3
+    cluster.report_nights(0, "LL", -1)
+    cluster.backhaul.block_links([(leader, gateway), (gateway, leader)])
+    with monkeypatch.context() as patch:  # No time passes, so the leader cannot copy the alarm yet.
+        patch.setattr(type(cluster.scheduler), "run_for", lambda *_: None)
+        cluster.report_nights(0, "L")
+    assert cluster.scheduler.run_for(10, lambda: cluster.get_alarm(cloud=follower))
+    alarm_id = cluster.get_alarm(cloud=follower).alarm_id.removeprefix(cluster.prefix)
+    with suppress(NotLeaderError):
+        cluster.run_action(commands.AcknowledgeAlarms, alarm_id)
 
 
 @pytest.mark.parametrize(
