@@ -1,18 +1,17 @@
 """Alarms, groups and evaluations with open bugs (README.md#known-issues)."""
 
+from contextlib import suppress
 from unittest.mock import patch
 
 import numpy as np
-from contextlib import suppress
-
 import pytest
 
-from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.field import stage_monitor
 from maskvote.cloud.field.alarm_changes import evaluate_night
 from maskvote.cloud.field.monitor import FleetMonitor
 from maskvote.cloud.field.update_scheduler import UpdateScheduler
 from maskvote.cloud.reports.backup_pages import export_pages
+from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.stages import release_candidate
 from maskvote.errors import InputError
@@ -65,8 +64,8 @@ def test_the_leader_does_not_refuse_an_id_that_a_follower_has_listed(monkeypatch
     follower = (cluster.leader.index + 1) % 3
     cluster.report_nights(0, "LL", -1)
     cluster.backhaul.block_links([(leader, gateway), (gateway, leader)])
-    with monkeypatch.context() as patch:  # No time passes, so the leader cannot copy the alarm yet.
-        patch.setattr(type(cluster.scheduler), "run_for", lambda *_: None)
+    with monkeypatch.context() as context:  # No time passes, so the leader cannot copy the alarm yet.
+        context.setattr(type(cluster.scheduler), "run_for", lambda *_: None)
         cluster.report_nights(0, "L")
     assert cluster.scheduler.run_for(10, lambda: cluster.get_alarm(cloud=follower))
     alarm_id = cluster.get_alarm(cloud=follower).alarm_id.removeprefix(cluster.prefix)

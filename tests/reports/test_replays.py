@@ -1,7 +1,10 @@
 """A backup waits for the reports that the gateways replay after a loss, or names those gateways."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from maskvote.cli.status import _find_unready_nodes
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.reports import replays
 from maskvote.gateway import report_uploader
@@ -81,6 +84,8 @@ def test_a_gateway_that_reconnects_without_an_upload_is_named_and_prevents_no_ba
         statuses.append(build_status(cluster.leader))
     assert reports.catch_up.is_barrier_passed(number)
     assert not statuses[0].are_reports_current and "upload is awaited: gateway-0" in statuses[0].reason
+    client = SimpleNamespace(get_status=lambda: statuses[0], get_node_status=lambda _: statuses[0])
+    assert "upload is awaited: gateway-0" in _find_unready_nodes(client)
     assert statuses[-1].are_reports_current and "is awaited" not in statuses[-1].reason
 
 
