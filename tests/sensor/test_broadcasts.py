@@ -210,6 +210,16 @@ def test_a_sensor_downloads_if_no_window_precedes_the_deadline():
     assert network.start_listener().release == network.release
 
 
+@pytest.mark.xfail(strict=True, reason="a restarted gateway does not know the deadline of its release")
+def test_a_restarted_gateway_announces_no_window_beyond_the_deadline():
+    network = BroadcastNetwork()
+    network.end_schedule()
+    network.publish_release()
+    network.start_gateway(0, network.kill_gateway(0))
+    network.clock.advance_time(network.plan_cohort().plan.max_sleep_s - PERIOD_S)
+    assert network.start_listener().release == network.release
+
+
 @pytest.mark.parametrize("options", [{"radio": {"broadcast_address": ""}}, {"broadcast_address": ""}])
 def test_a_gateway_without_an_address_uses_unicast(options):
     network = BroadcastNetwork(**options)
