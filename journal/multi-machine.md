@@ -35,7 +35,7 @@ It had 44 rounds, 10,689 acknowledged votes, 10,549 recorded receipts and 60,562
 
 | Report | Cause |
 |---|---|
-| No round after the restore's first; 321 sensors without the last release, 13 without their labels, and 17 votes without an outcome | **Product.** The operator rolled back to the release that the restore had adopted. The new version took that release's levels, of which the distillation had changed 406 unvoted ones. A version's code omits those, so every invited sensor refused each reply's certificate |
+| No round after the restore's first; 321 sensors without the last release, 13 without their labels, and 17 votes without an outcome | **Product.** The operator rolled back to the release that the restore had adopted. The new version took that release's levels, of which the distillation had changed 406 unvoted ones. A version's code omits those, so every invited sensor refused each reply's certificate. It has [since been fixed](bugs/adopted-release-breaks-versions.md) |
 | Three reads lacked 181, 19 and 16 due leaks, 3, 27 and 30 s after the restore | The gateways' replay, which a power loss of all servers interrupted after 7 s. The reads were marked as not current. P12's limit of 10 s is missed, but by no later read |
 | 89 wakes lacked due labels, all within 70 s of the restore | Probably the same replay. Some of those sensors may have refused the version instead |
 | One receipt called three batches saved 1.5 s before a cloud node's recorded sync | Not established. Both gateways had them, and all cloud nodes got them. The probe may miss reports that a node has stored but not merged |

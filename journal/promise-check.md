@@ -6,6 +6,44 @@ The product, its simulator and `maskvote verify` were written together, so they 
 kill processes, which keeps the page cache: they cannot show that a write was synced. This check starts from the documented promises alone:
 `benchmarks/multi_machine/{checks,vote_checks}.py` share nothing with the checks of `verify`.
 
+## Release 0.5: a stricter checker, and the metered hour
+
+The [exemptions of 0.4](bugs/checker-exemptions.md#the-exemptions-of-04) are removed or bounded. The operator now closes alarms with labels, corrects and reopens them, and the sensors rescore 16 nights with each release.
+With one rescored batch, the first run had reported alarms that never ended, probably because a staged release had scored their quiet nights; no later run did. There are 47 checks, each with a planted violation.
+
+### On one machine
+
+Each run had 600 sensors, 10 gateways, 10% attackers, staged releases, closures, kills, pauses and disk faults for about four minutes, on three busy cores. Each was the first attempt with its seed.
+
+| Commit, seed | Also | Rounds | Acknowledged votes | Due leak listings | Reports |
+|---|---|---|---|---|---|
+| `191f6274`, 4001 | Full disks, compaction, new keys, `retrain`, a restore on the running cluster, changes of the topology, a stopped stage | 70 | 9,406 | 12,486 | None |
+| `e647e7e5`, 4002 | Partitions, a lying gateway, wrong clocks on nodes and sensors | 73 | 9,443 | 8,587 | None |
+| `74066f37`, 4003 | Review rounds, enrollments, 46 receptions by broadcast, a flood | 50 | 5,740 | 6,630 | A documented wait after a rollback, which the checker then learned |
+
+An earlier run with partitions found that a cloud node which heard its peers, but was not heard, refused `alarms`. `e647e7e5` fixed that.
+The [run on separate machines](multi-machine.md#release-05-results) failed. No run covered a second stage, closures with repairs, the forwarder, unattended retraining, P5's accuracy or P7's skew.
+
+### The metered hour
+
+`benchmarks/metered_fleet` runs 16 Python and 32 C sensors and six nodes as unchanged processes, with 3% loss, broadcasts, and 40 forged hellos a second at one gateway. A node and a sensor are killed every 150 s.
+The radio has 100 kbit/s and 6 s an hour, so the budget has the default number of bytes. The longest sleep is 262 s. The first run used a draft of that program, which killed the flooded gateway at random, seven times; the second killed it once.
+
+| | `2c0e5eab`, 63 minutes | `2ef0f18e`, 40 minutes |
+|---|---|---|
+| Deployed releases; staged ones; receptions by broadcast | 5; 2; 59 | 3; 1; 60 |
+| P2: accepted versions and releases, all committed and increasing | 453 | 326 |
+| P6: the worst sensor's hour, with listening | 2.3 s | 1.8 s |
+| **P10: sensors with a late release; the longest wait** | **27; over 2,115 s** | **10; 339 s** |
+| P12: from a third stamped or C clip to its alarm, for 6 leaks | 23 to 100 s | 17 to 93 s |
+| P13: the flooded gateway's worst hour; its worst 10 minutes | 6.5%; 9.1% | 5.0%; 9.1% |
+
+**Both runs broke P10.** In the first, 24 of the 27 sensors had logged `over_budget`, and the two that were traced had [lost their budget to the flood](bugs/flood-spends-budgets.md). Five releases and three schedules in an hour also use much of it,
+and no run without the flood separates the two. In the second, [restarted gateways announced late windows](bugs/restarted-gateway-passes-deadline.md).
+
+Two limits of this checker were set after the first run had begun. An alarm had 80 s, which overlooked the random delay of an urgent report; it now has a scan, a longest sleep and 20 s. A flooded gateway had to reach 9% over an hour, which restarts prevent; it must now reach 8.5% over 10 minutes.
+The runs omit the real rate of 20 kbit/s, a shared channel's collisions, the C sensor on a board, labels, and a stage that ends without approval.
+
 ## Release 0.4: reports, broadcasts, reviews, stages, P12 and P13
 
 The checker had stopped working: its sensors read a private field that label pages had removed, and the event loop only logged the exception. Such an exception now ends the worker.
