@@ -152,4 +152,4 @@ Releases of 400 sensors with 400 trusted clips, in process, on seeds 4001 to 400
 | `field`, 14% labelled | 92.2, 90.0, 90.6 | 93.4, 92.2, 91.8 | `preserve_errors`, `informed_noise` and `ambiguous_sites` from labelled sensors | 92.6, 91.1, 91.3 |
 | `utility` | 82.0, 82.8, 81.8 | 84.1, 84.8, 85.3 | `min_max` and `hide_leaks` from the smallest districts | 84.4, 84.5, 85.3 |
 
-The whole attack grid was not run again, and nobody has designed an attack against the discounts.
+An independent test then ran 42 of the attack grid's 126 cases on seed 4001, which lost at most 0.9 points. It also found that [statistics just under 1](bugs/statistics-below-the-discount.md) evade the discount.

@@ -200,6 +200,31 @@ def test_unlabelled_leaks_at_two_fifths_of_the_sites_do_not_raise_the_median():
     assert measure_leak_shift("spread") < 0.15
 
 
+def measure_forged_shift(lie):
+    """Two gateways with a third of the sensors report `lie`, and every third site has an unlabelled leak."""
+    fleet, sensors = Fleet((50, 50, *[20] * 10), 300), np.arange(300)
+    honest = np.random.default_rng(0).standard_normal(300) + np.where(sensors % 3 == 0, 4, -3)
+    expected, actual = (
+        fleet.combine_values(sensors, values.astype(np.float16)).value
+        for values in (honest, np.where(fleet.districts < 2, lie, honest))
+    )
+    return actual - expected
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        LIE,
+        pytest.param(
+            0.99,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues"),
+        ),
+    ],
+)
+def test_forged_statistics_among_unlabelled_leaks_raise_the_median_little(lie):
+    assert measure_forged_shift(lie) < 0.5
+
+
 def test_attackers_who_alone_have_a_statistic_have_the_full_risk():
     fleet = create_fleet("equal")
     values = np.where(fleet.mark_attackers(0.1), LIE, np.nan).astype(np.float16)
