@@ -8,6 +8,8 @@
 
 **Fix.** A version that ends a paused or resumed round waits an eighth of the time since that round's deadline, at most the longest sleep. The same rounds then had all of their sensors, and no delay. A pause of under eight periods adds nothing.
 
+The first version measured the pause on the leader's clock. In 5 of 1,200 seeded schedules with broadcasts, a step of that clock caused a whole longest sleep of waiting. The entries' times now limit it.
+
 **Remaining.** A command that discards an open round's votes invites those voters again while they sleep. After a rollback in a pause of 60 periods, the next three rounds had 17 of 48, 36 of 54 and 49 of 59 sensors. The turnout rule bounds that.
 
 **Test.** `tests/cloud/test_wait_after_pause.py`.

@@ -23,9 +23,11 @@ def test_no_round_after_a_long_pause_lacks_its_sleeping_sensors(pause_periods, h
         assert has_rollback or int.from_bytes(record.counted).bit_count() == record.invited_count
 
 
-def test_a_short_pause_adds_no_wait():
+@pytest.mark.parametrize("clock_step_s", [0, 6000])
+def test_a_short_pause_adds_no_wait(clock_step_s):
     cluster = create_cohort_cluster()
     cluster.run_command(commands.Pause())
+    cluster.find_leader().set_clock_offset(clock_step_s)
     cluster.scheduler.run_for(5 * PERIOD_S)
     cluster.run_command(commands.Resume())
     commit_rounds(cluster, 1)

@@ -421,23 +421,37 @@ def _estimate_added_missed_share(
     return share
 
 
-def was_round_resumed(state: ClusterState) -> bool:
+def _find_resume_record(state: ClusterState) -> EntryRecord | None:
+    """Return the entry of the open round's last `resume`."""
     for data in filter(None, map(state.log.get_intact_record, state.log.iterate_significant_indexes())):
         record = decode_record(data)
         if record.version_number != state.version.number:
             break
         if record.command is not None and record.command.action == "resume":
-            return True
-    return False
+            return record
+    return None
 
 
-def _compute_pause_sleep_s(state: ClusterState, now_s: float) -> float:
-    """Return the longest sleep that the open round's pause has given to a sensor of a later round."""
-    period_s = state.parameters.round_period_s
-    period_count = math.floor(BACKOFF_FACTOR * (now_s - state.version.deadline_s) / period_s)
-    if period_count <= 0 or not state.version.is_training:
+def was_round_resumed(state: ClusterState) -> bool:
+    return _find_resume_record(state) is not None
+
+
+def _compute_pause_sleep_s(state: ClusterState, now_s: float, cluster_time_s: float) -> float:
+    """Return the longest sleep that the open round's pause has given to a sensor of a later round.
+
+    A leader's own clock may have stepped, so the entries' times, which two clocks agree on, limit the pause.
+    """
+    period_s, pause_s = state.parameters.round_period_s, now_s - state.version.deadline_s
+    if BACKOFF_FACTOR * pause_s < period_s or not state.version.is_training:
         return 0.0
-    return period_count * period_s if state.control.is_paused or was_round_resumed(state) else 0.0
+    end_s = cluster_time_s
+    if not state.control.is_paused:
+        if (resume := _find_resume_record(state)) is None:
+            return 0.0
+        end_s = resume.time_s
+    if (start := state.find_version_record(state.version.number)) is not None:
+        pause_s = min(pause_s, end_s - start.time_s)
+    return period_s * max(0, math.floor(BACKOFF_FACTOR * pause_s / period_s))
 
 
 class LostPlan(NamedTuple):
@@ -506,7 +520,7 @@ def _plan_open_round(
             current.round_period_s + (not closes_round) * previous.get_duration_s(current.round_period_s),
         )
     if has_cohort:
-        wait_s = max(wait_s, min(_compute_pause_sleep_s(state, now_s), max_sleep_s))
+        wait_s = max(wait_s, min(_compute_pause_sleep_s(state, now_s, cluster_time_s), max_sleep_s))
     if missed_share > MAX_MISSED_SHARE:
         share_wait_s = max_sleep_s
     keeps_deadline, wait_s = wait_s == 0 and share_wait_s > 0, max(wait_s, share_wait_s)
