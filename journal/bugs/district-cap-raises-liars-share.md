@@ -14,6 +14,6 @@
 
 **Cost.** The gateways of a dominant district can now hold any release for approval; before, one that was 5 points worse still stopped, and one that was 3 points better deployed. With liars, fewer worse releases stop by themselves in uneven fleets: 0 to 3 of 50 in the four most uneven layouts.
 
-**Open.** The share of suspect clips has no such bound, so those liars can still stop a better release. Taking the lower of its two values would let two gateways hide a rise.
+The first version left out the share of suspect clips, with which the same test stopped up to 47 of 50 better releases. A rise that shows only with the cap now makes the release wait. Taking the lower of the two values would let two gateways hide a rise.
 
-**Tests.** `test_a_lying_tenth_in_small_districts_deploys_no_worse_release`. `cannot_hold_a_clear_verdict` and `beside_one_large_district` are expected to fail.
+**Tests.** `test_a_lying_tenth_in_small_districts_deploys_no_worse_release`. `test_a_lying_tenth_in_small_districts_stops_no_better_release`. `cannot_hold_a_clear_verdict` is expected to fail.

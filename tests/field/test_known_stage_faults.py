@@ -7,7 +7,6 @@ from tests.field.test_stage_comparison import (
     create_sample,
     create_sample_with_invented_clips,
     get_decision,
-    list_decisions_with_liars_in_small_districts,
 )
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
@@ -33,10 +32,6 @@ def test_liars_gain_nothing_by_inventing_clips_for_old_leak_labels():
 @pytest.mark.parametrize(("gain", "expected"), [(-5, "stop"), (3, "deploy")])
 def test_gateways_of_a_dominant_district_cannot_hold_a_clear_verdict(gain, expected):
     assert get_decision(create_dominated_sample(gain, gain < 0 or None), has_settled=True) == expected
-
-
-def test_liars_beside_one_large_district_stop_no_better_release_by_their_suspect_clips():
-    assert "stop" not in list_decisions_with_liars_in_small_districts([10] * 6 + [340], 3)
 
 
 def test_gateways_of_a_dominant_district_cannot_block_a_better_release():

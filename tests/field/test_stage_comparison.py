@@ -279,6 +279,6 @@ def test_a_lying_tenth_in_small_districts_deploys_no_worse_release(sizes, gain):
     assert "deploy" not in list_decisions_with_liars_in_small_districts(sizes, gain)
 
 
-@pytest.mark.parametrize("sizes", [[10] * 6 + [170] * 2, [10] * 20 + [200] * 4])
+@pytest.mark.parametrize("sizes", [[10] * 6 + [170] * 2, [10] * 20 + [200] * 4, [10] * 6 + [340]])
 def test_a_lying_tenth_in_small_districts_stops_no_better_release(sizes):
     assert "stop" not in list_decisions_with_liars_in_small_districts(sizes, 3)

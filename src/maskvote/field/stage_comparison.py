@@ -192,7 +192,7 @@ def _estimate_highest_accuracy(
 def compare_releases(sample: SampleCounts) -> FieldComparison:
     """The limit on districts bounds lying gateways, but raises the share of lying sensors in small districts.
 
-    Invariant: the bounds that allow a deployment or a stop for accuracy hold both with and without it.
+    Invariant: the bounds that allow a deployment or a stop hold both with and without it.
     """
     is_counted = _limit_districts(sample.districts)
     limited = _compare_sensors(sample, is_counted)
@@ -205,7 +205,13 @@ def compare_releases(sample: SampleCounts) -> FieldComparison:
         limited,
         lowest_accuracy_change=max(lowest, key=compute_possible_loss) if len(lowest) == 2 else None,
         highest_accuracy_change=max(highest, key=attrgetter("points")) if len(highest) == 2 else None,
+        is_alarm_change_disputed=_is_alarm_increase(limited) and not _is_alarm_increase(whole),
     )
+
+
+def _is_alarm_increase(comparison: FieldComparison) -> bool:
+    change = comparison.alarm_change
+    return change is not None and _exceeds_limit(change.points, change.standard_error, MAX_ALARM_INCREASE)
 
 
 def _compare_sensors(sample: SampleCounts, is_counted: NDArray[np.bool_]) -> FieldComparison:
@@ -281,7 +287,13 @@ def assess_stage(comparison: FieldComparison, is_last: bool, has_settled: bool) 
         )
         for name, change, sign, limit, can_stop in (
             ("labelled accuracy", accuracy, -1, MAX_ACCURACY_LOSS, not can_liars_explain_loss),
-            ("the share of suspect clips", alarms, 1, MAX_ALARM_INCREASE, True),
+            (
+                "the share of suspect clips",
+                alarms,
+                1,
+                MAX_ALARM_INCREASE,
+                not comparison.is_alarm_change_disputed,
+            ),
         )
         if change is not None
     ]

@@ -72,6 +72,9 @@ class FieldComparison(msgspec.Struct, frozen=True):
     many as could be lying, and is None if too few remain. `leak_holder_percent` of the uniform sample have
     reported labelled leak clips. `highest_accuracy_change` is `accuracy_change` without the least favorable
     sensors, as many as could be lying. These four are None in a verdict of maskvote 0.4.0.
+
+    With `is_alarm_change_disputed`, the sample shows no rise beyond the limit unless large districts are
+    capped, which raises the share of any liars in the small ones.
     """
 
     sample_size: int
@@ -85,6 +88,7 @@ class FieldComparison(msgspec.Struct, frozen=True):
     lowest_accuracy_change: RobustChange | None = None
     leak_holder_percent: float | None = None
     highest_accuracy_change: RobustChange | None = None
+    is_alarm_change_disputed: bool = False
 
 
 class StageVerdict(msgspec.Struct, frozen=True):
