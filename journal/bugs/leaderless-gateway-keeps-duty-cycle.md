@@ -20,6 +20,8 @@
 **The first version believed every cloud node.** An independent test started one that had missed the command, and a gateway went back from 1% to 3.6%. Only a node that has caught up since its start now overrules a partner,
 and the lowest value of all cloud nodes counts. Comparing log indexes would not help, since a liar can claim any.
 
+**Open.** A cloud node does not announce a duty cycle of 1, so it then overrules no partner (`without_a_limit_overrules`, an expected failure).
+
 **Cost.** One message of about 12 bytes per session and change. A lying gateway can throttle a partner that reaches no cloud node, until it reaches one.
 
 **Test.** `tests/gateway/test_peer_duty_cycles.py`.

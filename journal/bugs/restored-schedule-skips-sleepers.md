@@ -12,5 +12,6 @@ Waiting after every restore would be simpler, and would cost up to 12 hours also
 **The first version also waited** whenever the gateways held another cohort, or had lost their disks. 21 of 1,000 seeded schedules then missed their limit of 90 s for the next round, with a longest sleep of 96 s. Gateways now report their step, and wiped ones are ignored.
 
 **Open.** If all gateways are wiped too, nothing shows that the fleet was idle, and only the turnout rule protects the rounds (`gateways_are_wiped_too`). The same holds if the fleet was in the review and the backup is not.
+A further test showed it for disks that are lost while a `retrain` still waits for the idle fleet (`wait_of_a_lost_retrain`). The restored round could inherit the gateways' remaining time; that is untried.
 
 **Test.** `test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitation`.

@@ -74,6 +74,21 @@ def test_a_restored_schedule_waits_although_the_gateways_are_wiped_too():
     assert cluster.state.open_round.wait_s >= cluster.state.cohort.plan.max_sleep_s
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain():
+    cluster = create_cohort_cluster()
+    backup = cluster.take_backup()
+    cluster.run_command(commands.Configure(rounds=1), is_immediate=True)
+    cluster.wait_until(lambda: "the release is pending" if cluster.state.release_jobs else None, 60)
+    cluster.run_command(commands.Configure(rounds=1000), is_immediate=True)
+    cluster.run_command(commands.Retrain())
+    cluster.scheduler.run_for(1)
+    if cluster.state.open_round.wait_s < 10 * PERIOD_S:
+        pytest.fail("retrain does not wait")
+    restore_after_disk_loss(cluster, backup)
+    assert cluster.state.open_round.wait_s > 0
+
+
 def test_invitations_of_the_backup_would_stall_the_round(monkeypatch):
     monkeypatch.setattr(recovery, "build_resumed_cohort_parts", lambda *_: {})
     assert measure_stall_periods() > 4

@@ -1,5 +1,7 @@
 """A gateway without a leader follows a lower duty cycle, which a partner cannot always dictate."""
 
+import pytest
+
 from maskvote.cloud.state import commands
 from maskvote.protocol.backhaul_messages import DutyCycleLimit
 from tests.cloud.cluster_harness import Cluster
@@ -63,3 +65,15 @@ def test_a_cloud_node_that_has_not_caught_up_does_not_raise_the_limit_again():
         machine.boot()
         cluster.scheduler.run_for(30)
         assert list_limits(cluster) == [0.05] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_follower_without_a_limit_overrules_a_lying_partner():
+    cluster = Cluster()
+    follower = next(cloud for cloud in cluster.clouds if cloud.node is not cluster.leader)
+    isolate_gateway(cluster, [cloud for cloud in cluster.clouds if cloud is not follower])
+    for index in (1, 2):  # so that it cannot lead
+        isolate_gateway(cluster, [follower], index)
+    cluster.scheduler.run_for(30)
+    cluster.gateways[0].node.handle_message(cluster.gateways[1].name, DutyCycleLimit(0.001))
+    assert list_limits(cluster)[0] == 1

@@ -10,12 +10,11 @@ from maskvote.cloud.reports.records import StoredBatch
 from maskvote.protocol.reports import NO_SCORE_BIN, BatchSource
 
 
-def find_repeated_numbers(batches: Iterable[StoredBatch], keeps_outcomes: bool) -> set[int]:
+def find_repeated_numbers(batches: Iterable[StoredBatch]) -> set[int]:
     """Of the batches whose file times overlap, return the scanned or the later imported ones.
 
     The kind with more clips stays. The two kinds have different boundaries, so only whole runs compare.
-    With `keeps_outcomes`, an import with outcomes stays too, since the sensor omits its clips from the
-    scanned batch's outcomes.
+    An import with outcomes stays too, since the sensor omits its clips from the scanned batch's outcomes.
     """
     dated = [
         stored
@@ -33,9 +32,7 @@ def find_repeated_numbers(batches: Iterable[StoredBatch], keeps_outcomes: bool) 
         if _count_clips(imports) >= _count_clips(scanned):
             numbers.update(stored.number for stored in scanned)
         else:
-            numbers.update(
-                item.number for item in imports if not (keeps_outcomes and any(item.batch.outcomes))
-            )
+            numbers.update(item.number for item in imports if not any(item.batch.outcomes))
     return numbers
 
 
