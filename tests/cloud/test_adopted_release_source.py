@@ -7,13 +7,14 @@ from maskvote.model.mask import TOP_LEVEL
 from maskvote.protocol import model_codec
 from maskvote.release import computation
 from maskvote.simulation.deterministic import deployment
+from tests.cloud import cluster_harness
 from tests.cloud.test_restore_without_release import create_cluster_with_early_backup
 
 
 @pytest.fixture
 def unvoted_layer(monkeypatch):
     monkeypatch.setitem(deployment.TINY_NETWORK, "voted_layers", (1,))
-    monkeypatch.setattr(deployment, "create_deployment", deployment.create_deployment.__wrapped__)
+    monkeypatch.setattr(cluster_harness, "create_deployment", deployment.create_deployment.__wrapped__)
     distill_release = computation.distill_release
 
     def flip_first_weight(settings, *arguments):
