@@ -11,6 +11,7 @@ from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.training.cohort import MAX_VOTES_PER_INVITATION, STRATUM_COUNT
 from tests.cloud.cluster_harness import Cluster
+from tests.cloud.review_harness import ReviewCluster
 from tests.cloud.test_restored_releases import restore_after_disk_loss
 from tests.simulation.deterministic.scenarios import commit_rounds
 
@@ -22,6 +23,13 @@ def create_cohort_cluster():
     cluster.run_command(commands.Configure(cohort_size=40))
     commit_rounds(cluster, 3)
     return cluster
+
+
+def require_full_turnout(cluster):
+    cluster.scheduler.run_for(cluster.state.open_round.wait_s)
+    commit_rounds(cluster, 3)
+    for record in cluster.list_rounds()[-3:]:
+        assert int.from_bytes(record.counted).bit_count() == record.invited_count
 
 
 def measure_stall_periods(has_lost_configuration=False, restarts_gateways=False):
@@ -57,10 +65,7 @@ def test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitatio
     assert cluster.state.version.is_training == (lost_round_count == 10)
     restore_after_disk_loss(cluster, backup)
     assert cluster.state.open_round.wait_s >= cluster.state.cohort.plan.max_sleep_s
-    cluster.scheduler.run_for(cluster.state.open_round.wait_s)
-    commit_rounds(cluster, 3)
-    for record in cluster.list_rounds()[-3:]:
-        assert int.from_bytes(record.counted).bit_count() == record.invited_count
+    require_full_turnout(cluster)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
@@ -74,7 +79,6 @@ def test_a_restored_schedule_waits_although_the_gateways_are_wiped_too():
     assert cluster.state.open_round.wait_s >= cluster.state.cohort.plan.max_sleep_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain():
     cluster = create_cohort_cluster()
     backup = cluster.take_backup()
@@ -85,8 +89,27 @@ def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain():
     cluster.scheduler.run_for(1)
     if cluster.state.open_round.wait_s < 10 * PERIOD_S:
         pytest.fail("retrain does not wait")
+    lost_deadline_s = cluster.state.version.deadline_s
     restore_after_disk_loss(cluster, backup)
     assert cluster.state.open_round.wait_s > 0
+    assert cluster.state.version.deadline_s == pytest.approx(lost_deadline_s + PERIOD_S, abs=1)
+    require_full_turnout(cluster)
+
+
+def test_a_restored_schedule_waits_for_the_sensors_that_the_lost_review_sent_to_sleep():
+    """The review outlasts the longest sleep, so the fleet is not near the schedule's end."""
+    cluster = ReviewCluster(labelled=range(60), rounds=140, sensor_count=120, cohort_size=12)
+    cluster.import_labels(range(60), is_immediate=True)
+    cluster.scheduler.run_for(cluster.state.open_round.wait_s)
+    commit_rounds(cluster, 1)
+    backup = cluster.take_backup()
+    cluster.wait_until(lambda: None if cluster.list_kinds().count("review") > 1 else "no review rounds", 400)
+    restore_after_disk_loss(cluster, backup)
+    cluster.scheduler.run_for(cluster.state.open_round.wait_s)
+    commit_rounds(cluster, 3)
+    records = cluster.list_rounds()[-3:]
+    counted_count = sum(int.from_bytes(record.counted).bit_count() for record in records)
+    assert counted_count >= 0.75 * sum(record.invited_count for record in records)
 
 
 def test_invitations_of_the_backup_would_stall_the_round(monkeypatch):

@@ -125,8 +125,9 @@ class HeldVersion:
         if any(cohort.plan.has_spare_rounds() for cohort in cohorts):
             voters += open_voters
         cursors = {index: tuple(compute_cursors(part).tolist()) for index, part in self.round.cohorts.items()}
-        step = self.round.certified.version.publication.step
-        return CohortPosition(cohorts[0].plan.key, cohorts[0].progress.round_index, cursors, voters, step)
+        version, plan, progress = self.round.certified.version, cohorts[0].plan, cohorts[0].progress
+        step, deadline_s = version.publication.step, max(0, int(version.deadline_s))
+        return CohortPosition(plan.key, progress.round_index, cursors, voters, step, deadline_s)
 
     def write_row(self, table: str) -> None:
         values = {ROUND_TABLE: self.round, ASSIGNMENT_TABLE: self.assignment, RELEASE_TABLE: self.release}

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from maskvote.cloud.state.cluster_state import ClusterState, LostPlan
-from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan
+from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART, CohortInputs, StoredPlan
 from maskvote.protocol.backhaul_messages import CohortPosition
 from maskvote.training.cohort import (
     MAX_VOTES_PER_INVITATION,
@@ -36,7 +36,13 @@ def describe_lost_plan(
     if 2 * len(known) <= len(sleeps_s):
         return LostPlan(max_sleep_s, is_idle=True)
     step = median_low(position.step for position in known)
-    return LostPlan(max_sleep_s, round_count=max(0, step - state.version.publication.step))
+    inputs = CohortInputs(state.parameters, state.fleet, state.topology, state.version.publication.step)
+    return LostPlan(
+        max_sleep_s,
+        round_count=max(0, step - inputs.step),
+        has_other_cohort=inputs._replace(step=step).is_review != inputs.is_review,
+        deadline_s=median_low(position.deadline_s for position in known),
+    )
 
 
 def build_resumed_cohort_parts(

@@ -458,11 +458,15 @@ class LostPlan(NamedTuple):
     """In a restore, what the sensors' wakes were planned from.
 
     The fleet was `round_count` rounds ahead of the backup. With `is_idle`, it had no open round.
+    With `has_other_cohort`, either the fleet or the backup was in the review, but not both.
+    `deadline_s` is that of the fleet's open round.
     """
 
     max_sleep_s: float = 0.0
     round_count: int = 0
     is_idle: bool = False
+    has_other_cohort: bool = False
+    deadline_s: float = 0.0
 
 
 _NO_LOST_PLAN = LostPlan()
@@ -504,7 +508,8 @@ def _plan_open_round(
     is_longer = parameters.settings.round_count - learning.publication.step > old_round_count - closes_round
     has_cohort = old_size < sensor_count
     sleep_round_count = max_sleep_s / current.round_period_s if has_cohort else 1
-    misses_invitations = (is_faster and has_cohort) or (is_longer and old_round_count <= sleep_round_count)
+    is_replanned = has_cohort and (is_faster or lost_plan.has_other_cohort)
+    misses_invitations = is_replanned or (is_longer and old_round_count <= sleep_round_count)
     # Earlier changes expire within the longest sleep, by when every sensor has a wake from the new plan.
     expired_share = closes_round * MAX_MISSED_SHARE / sleep_round_count
     missed_share = has_cohort * (
@@ -521,6 +526,8 @@ def _plan_open_round(
         )
     if has_cohort:
         wait_s = max(wait_s, min(_compute_pause_sleep_s(state, now_s, cluster_time_s), max_sleep_s))
+    if (lost_wait_s := lost_plan.deadline_s - now_s) > current.round_period_s:
+        wait_s = max(wait_s, min(lost_wait_s, max_sleep_s))
     if missed_share > MAX_MISSED_SHARE:
         share_wait_s = max_sleep_s
     keeps_deadline, wait_s = wait_s == 0 and share_wait_s > 0, max(wait_s, share_wait_s)
