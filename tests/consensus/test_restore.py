@@ -495,6 +495,25 @@ def test_outdated_authority_repeats_no_index_of_a_restore_whose_proposer_is_gone
     assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == THIRD_INDEX
 
 
+@pytest.mark.parametrize("are_clouds_wiped", [True, False])
+def test_outdated_authority_skips_the_range_of_an_interrupted_restore_whose_proposer_is_gone(
+    are_clouds_wiped,
+):
+    """No running process knows whether that entry was committed, and only its header names the range."""
+    cluster, backup = create_cluster_with_backup()
+    copied_incarnation = cluster.authority.last
+    cluster.wipe_clouds()
+    interrupt_restore(cluster, backup)
+    if are_clouds_wiped:
+        cluster.wipe_clouds()
+    else:
+        cluster.clouds[0].kill()
+        cluster.clouds[0].boot()
+    cluster.authority.last = copied_incarnation
+    cluster.run_only_gateways(range(5))
+    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == THIRD_INDEX
+
+
 def test_incarnation_outranks_the_headers_of_interrupted_restores():
     """Gateway 0 keeps the header of incarnation 3, and the restore that commits does not hear of it."""
     cluster, backup = create_cluster_with_backup()
