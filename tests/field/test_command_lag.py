@@ -1,15 +1,20 @@
 """P11: an answer that is called current reflects every acknowledged command."""
 
 import asyncio
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from maskvote.cloud.api import field_reads
 from maskvote.cloud.api.barrier import ReportsPendingError
+from maskvote.cloud.dispatch.alarm_list import AlarmList
 from maskvote.cloud.field import update_scheduler
 from maskvote.cloud.state import commands
 from tests.field.alarm_harness import AlarmCluster
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
 @pytest.fixture
@@ -36,6 +41,18 @@ def test_alarms_are_not_current_until_a_revocation_or_reinstatement_is_derived(c
         cluster.scheduler.run_for(45)
         alarms = cluster.list_alarms()
         assert alarms.is_current and alarms.leak_count == leak_count
+
+
+@pytest.mark.parametrize("delay_s", [pytest.param(0, marks=known_issue), 45])
+def test_an_alarm_read_with_a_quorum_reflects_a_reinstatement_or_fails(cluster, monkeypatch, delay_s):
+    monkeypatch.setattr(field_reads, "pass_read_barrier", AsyncMock(return_value=True))
+    monkeypatch.setattr(field_reads, "authorize_request", AsyncMock())
+    for command, duration_s in ((commands.RevokeSensors, 45), (commands.ReinstateSensors, delay_s)):
+        cluster.run_command(command([cluster.sensors[0].name]), is_immediate=True)
+        cluster.scheduler.run_for(duration_s)
+    with suppress(ReportsPendingError) if delay_s == 0 else nullcontext():
+        snapshot = asyncio.run(field_reads.FieldReader(cluster.leader).wait_for_alarms(SimpleNamespace()))
+        assert AlarmList(snapshot).count_new_leaks() == 1
 
 
 def test_an_evaluation_waits_for_an_import(cluster):
