@@ -6,7 +6,7 @@ from maskvote.cloud.api.status import build_status
 from maskvote.cloud.reports import catch_up, service
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.records import Record
-from maskvote.protocol.report_backhaul import BucketRows
+from maskvote.protocol.report_backhaul import BucketRows, CopyStatus
 from maskvote.runtime.store import find_damaged_rows
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.deployment import create_deployment
@@ -119,6 +119,22 @@ def test_a_lone_node_derives_alarms_and_is_not_current(is_paused):
     assert cloud.node.reports.is_synchronized and not cloud.node.reports.is_current
     cluster.submit_report(create_report(1))
     cluster.wait_for_numbers([0, 1])
+
+
+def test_a_node_that_has_announced_no_state_is_shown_as_catching_up(monkeypatch):
+    cluster = create_cluster()
+    leader = cluster.leader
+    index, handle_message = (leader.index + 1) % 3, leader.reports.handle_message
+
+    def filter_message(peer, message):
+        if peer != cluster.clouds[index].name or not isinstance(message, CopyStatus):
+            handle_message(peer, message)
+
+    monkeypatch.setattr(leader.reports, "handle_message", filter_message)
+    restart_machines(cluster.clouds[index])
+    cluster.scheduler.run_for(5)
+    assert cluster.clouds[index].node.log.is_caught_up
+    assert build_status(leader).clouds[index].state == "catching_up"
 
 
 def test_a_current_node_replaces_a_leader_that_copies(monkeypatch):

@@ -435,6 +435,14 @@ def test_missing_or_truncated_file_is_a_violation(history, name):
     assert f"files: {name} has 0 of" in str(check_history(history).violations[0])
 
 
+def test_history_of_0_4_0_is_refused_with_advice(history):
+    """Its rounds have another threshold arithmetic, so recomputing them would report false violations."""
+    path = history / "gateway-0.0.records"
+    path.write_bytes(b"maskvote history 2\n" + path.read_bytes().removeprefix(files.FILE_MAGIC))
+    with pytest.raises(InputError, match="the release of maskvote that wrote it"):
+        check_history(history)
+
+
 def test_directory_without_a_history_is_an_input_error(tmp_path):
     with pytest.raises(InputError, match="no history files"):
         check_history(tmp_path)
