@@ -77,3 +77,5 @@ and exhausts the numbers after 256 such periods. Either a backup or a copy of th
 A second reader has checked this. It holds for the restore itself, whose inputs are the backup, the authority, the clock and empty disks. It does not cover a repair afterwards: the sensors still hold the higher number.
 Learning it from them was not built. It needs a new radio message from both kinds of sensor, a proof that a tampered one cannot forge, and an entry that skips indexes outside a restore.
 It could end the sensors' refusal, but not undo a number that was used again before the first sensor woke.
+
+A [later review](review-of-changed-tests.md#arguments-that-no-fix-exists) accepted only the first case, and only for the repetition. The rest are known issues.

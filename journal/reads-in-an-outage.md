@@ -34,3 +34,5 @@ and both nodes return with disks from before that entry, which the log tolerates
 
 It does not cover an outage that leaves 41 to 59% of the gateways, since any such set meets every quorum. A read could ask them for their highest header. This was not built: with 55% up, the sets share 15% of the gateways
 instead of 20%, and with 41% almost none, so a few old or lying gateways would give a stale read where today's tolerance promises a right one.
+
+`meet_every_quorum` shows that case as an expected failure, also for an entry in flight.

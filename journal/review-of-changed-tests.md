@@ -29,7 +29,6 @@ The ports had hidden two bugs.
 | `accepts_small_samples` | Four tests of failovers and restores disable the doubt about a small sample | Their subject is not the verdict. `test_stage_comparison` and `tests/cli/test_stages.py` deploy a release without that patch |
 | `test_stage_comparison`, `tests/cli/test_stages.py` | Better releases wait for approval if a tenth oppose them | Each earlier case is in `test_known_stage_faults` or `test_stages` with its seed and bar, as an expected failure |
 | `staged_fleet.py` | It waits out the earlier poll interval before `retrain` | The product must wait for sensors that still sleep by it. `test_shortened_sleeps` requires that wait, and its end |
-| `test_disk_loss` | The 60 s begin at the round's deadline | A restore with wiped gateways now waits for one longest sleep. The tests bound that wait at 50 s |
 | `test_gateway_scaling` | It compares the largest reply of rows, not their sum | Their number has a constant limit, so a quadratic cost fails one of the two bounds |
 | `firmware/lockstep.py` | The Python sensor has no second clock | The C sensor has none. The sensor's own tests fail if that clock always agrees, or never |
 | `tests/upgrade/test_cluster.py` | It ignores a `silent` row | Confirmed with the fixtures of 0.2.0, 0.3.0 and 0.4.0: the row is `S8-s1`, "no recent recordings", from the midnight after the fixture's last clip. The leak's row must still be the only other one |
@@ -43,6 +42,7 @@ The ports had hidden two bugs.
 - `test_alarm_lists`, `test_alarm_ids` and `test_actions` expect exact lists, in which a silence is now an alarm of its own and resumes with its ID. A group that is too wide to close no longer forms, and has a new test.
 - `test_alarm_rules`, `test_delivery`, `test_sensor_state`, `random_histories`, the fuzz targets and the mutants follow new interfaces with the same or more assertions.
 - `test_label_failover` has a stronger property than before: any order of the links, and no page ever returns to an earlier one. It fails for each of four mutants of `LabelPageStore.add_pages`.
+- `test_disk_loss` is that of 0.4.0 again. For a while its 60 s began at the round's deadline, because a restore with wiped gateways waited for one longest sleep; 4a618194 reverted both.
 - `test_flash_faults` and `test_shares` assert more. The expected failures that left the files of known faults have passing successors. One changed its expectation: a sensor of 0.3.0 stays `silent`, and its note names the cause.
 - The independent checker allows a rollback's wait only if it restarts a review, and plants the other cases as violations.
 - The deterministic simulation only gains faults and checks. The deleted restore test of `test_replication` moved with its assertions, and the deleted check of `initial_mask_bias` went with that setting.
@@ -84,3 +84,68 @@ if the roles follow the clips' positions again.
 | The reference model's rule for rescored nights | It equals the docs for one rescoring. It keeps one earlier score as the product does, so both break the documented rule after two, and the model test cannot see that. `after_several_rescorings` now shows it as an expected failure |
 | A detecting seed, from 17 to 18 | Not lowered. The model test stopped skipping some rescorings, which changed the histories. Both seeds agree with the model, and only 18 detects the mutation |
 | The script for the first release's wait has a faint clip | As strict for faint leaks, and a loud one must now alarm in a rollout. It passes, as does its control, and fails on real processes if the rule is never provisional |
+
+## The last changed tests
+
+A second reviewer compared these at 0.4.0, at 85cd8f9f and at e04728f2. Only the first four and the last changed after 85cd8f9f, so the others were judged against 0.4.0.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_plan` | An expected failure passes, and a grid is new. Earlier, the default schedule went from 150 s and 800 sensors to 90 s and 560 | Stricter. The defaults are still compared exactly, and the earlier schedule must still be valid |
+| `test_event_stream` | It sums the events' hashes itself, since the product now does that in an index | As strict, with the same cases and counts. `test_an_updated_stream_has_the_order_and_the_cursors` compares the index's cursors with that sum |
+| `test_dispatch_pages` | The title is "4 leak alarms", and a refusal must contain "a dispatcher for alarms" in place of "is read-only" | As strict. The title is compared exactly, and only the read-only operator's refusal has the new words |
+| `test_computation`, with `resembles_a_trigger` | New tests, and a cached helper | As strict: the same clips, 18 sensors, and limits of 0.65 and 0.85. |
+| `test_schedule` | The number of transmissions lacks the first handshake | As strict. It is still an equality, with a smaller count |
+| `first_review_round_retracts` | It also runs without votes | Stricter |
+| `votes_keep_the_recall` | It calls `run_in_process` without the wrapper `train_case` | As strict: the same fleet, seed, rule and limit of 8 points. The wrapper adds nothing without options |
+| `nights_counts_those` | A silent sensor with a leak has two rows, where it had one | As strict. Both lists are exact, and the second row is [a fix](bugs/silence-shared-the-leak-row.md) that the changelog names |
+| `power_cut_at_any_write` | A third geometry has ECC and worn blocks | Stricter. The first two keep their block counts and assertions |
+| `test_ordinary_ballot_does_not_finish_an_interrupted_restore` | It expects the abandoned range, not the next one | It was weaker: a minimum index that ignores a restore's header passed, and so did one that ignores the boot IDs. `skips_the_range_of_an_interrupted_restore` fails for both |
+
+## Tests that nobody had seen fail
+
+Each fix was taken out of e04728f2's source.
+
+| Fix | Without it |
+|---|---|
+| An unapproved release's note | Its test fails |
+| Joined coordinates | All 6 cases fail |
+| The format that 0.4.0 refuses | Its test fails for the cloud's table alone, and for the gateway's alone |
+| The planner's worst hour | 5 of the grid's 32 cases fail, and so does the first test |
+| A partial import's count | 1 of 3 cases fails, with 21 clips of 36 |
+| The C `counter_id` | One test fails without its use for dates, and the other without its use for the ledger |
+| The lost ledger | **The unit test passed** with the condition in `SensorProcess` reverted, since it reads only a flag. The new `test_lost_ledger.py` fails if a run without a budget never exits, and if it always does |
+
+Ten fixes since 0.4.0 had no file in `bugs/`, and two of them had no test. All now have both. `replay-delays-after-restore.md` is open and names none.
+76 files from before 0.4.0 name tests that have since been deleted or renamed, or name none. They were left as history.
+
+## Arguments that no fix exists
+
+An argument needs two histories with the same inputs that need different answers, or the loss of every copy.
+
+| Case | Verdict |
+|---|---|
+| A gateway reaches nobody who knows the lower duty cycle | Holds. Without the command, P10 needs that airtime; P12 does not, since it requires a cloud node. It assumes that no sensor has heard of the limit from the other gateway, since a sensor could carry a signed value too |
+| A cloud node that was cut off overrules a partner | **Fails.** An honest and a lying partner give the same inputs only because the value is unsigned. An honest one could forward a cloud node's signature, in a message that no sensor sees. The gateway keeps 0.5 in place of 0.05. P13 no longer excuses that |
+| A stolen cloud key's header names other witnesses | Holds. A log that enrolled those gateways, and replaced the key afterwards, leaves the same header and the same running keys, and there the restore must wait. The authority cannot decide, since its copy can be outdated. In a run, the restore waited, and succeeded once the lying gateway was stopped |
+| Version numbers repeat: the clock returns to the lost restore's time | Holds for the repetition. It fails for the sensors' lasting refusal, since they hold a copy of the number. Two minutes after such a restore, they still held the lost log's versions |
+| The lost log was faster than the clock | **Fails.** A higher index is right in both histories, and a log could limit its own rate. Five quick entries show it |
+| Both copies lack two restores | Not such an argument: a higher index is right in both histories, and the count of ranges follows from our 32 bits and 2²⁴. It was already a known issue, and left the fault model |
+| No read passes after two restarts, with no gateway up | Holds. Its expected failure can therefore never pass, and stays only as the earlier bar |
+| The same, or an entry in flight, with 41 to 59% of the gateways up | Not covered, and no test showed it. With 4 of 7, both fail; with 5, both pass |
+| A device that powers off runs for two hours after a lost ledger | Holds. It may not transmit, so two hours without power equal a reboot with a clock step. P6 forbids counting them, and P10 forbids never draining the ledger |
+
+## The promises
+
+`docs/reference/promises.md` was compared with that of 0.4.0, and with the brief.
+
+| Promise | Finding | Now |
+|---|---|---|
+| P5 | Less than the brief, as in 0.4.0: it omitted attackers that are concentrated in a few districts. `robustness.md` excused fewer than 120 clips, and every sound that they lack, although measured losses there have no argument | It has the brief's words, and those cases are called known issues. The README already had their rows |
+| P10 | Narrower: a stage could wait "unless its labels rule out a loss". The argument covers only a lying tenth, and small gains wait too | It has 0.4.0's words. The README already had the row |
+| P11 | Narrower: a node with a quorum could answer `alarms` without an acknowledged command. It could wait or fail, as `evaluate` does | The exception is gone, and the case is a known issue. Its test covers a late derivation, not a copy in progress. The events of a lone node stay excepted, as in 0.4.0's API reference |
+| P13 | Wider than in 0.4.0, but see above | One more known issue |
+| P12 | Wider: a rollout defers only faint leaks, and for a bounded time | Unchanged |
+| No label is lost | It now excepts the loss of all cloud disks, as 0.4.0's guide did. An import that no gateway has yet received has then lost every copy, and a restore is a request for the backup's state | Unchanged |
+
+The other promises have 0.4.0's words. Their limits beyond the brief are a lying gateway (P3, and P10 as a known issue), and the fault model's cases of old and lost disks (P1, P2, P6).

@@ -9,4 +9,6 @@ With clips from 23:00 and `--repaired yesterday`, a loud night counted as before
 
 **Fix.** A night is loud above the lower of 0 and the threshold, and follows a repair if any of its clips does ([design](../closure-rules.md)).
 
-**Test.** `tests/dispatch/test_closure_rules.py`.
+A rollout's provisional rule is stricter, so the nights that had raised an alarm could seem quiet again. Closures therefore use the derived rule during a rollout.
+
+**Test.** `tests/dispatch/test_closure_rules.py`; for the rollout, `test_a_leak_above_a_negative_threshold_reopens_and_gets_no_no_leak_label`.

@@ -14,4 +14,4 @@ and the authority returns the same certificate. After a restart of any cloud nod
 | The new rule, 5 headers | No violation in 13.4 million states, nor in the other configurations |
 | Any restore's index may be used again | An index is committed twice with an old authority (1,282 states) |
 
-**Tests.** `test_interrupted_restores_use_no_index_range_unless_a_cloud_node_restarts`, the test after it, and `WITHOUT_RUNNING_PROPOSER` in `spec/restore.pml`.
+**Tests.** `test_interrupted_restores_use_no_index_range_unless_a_cloud_node_restarts`, the two tests after it, and `WITHOUT_RUNNING_PROPOSER` in `spec/restore.pml`.

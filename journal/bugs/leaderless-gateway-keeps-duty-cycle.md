@@ -22,6 +22,9 @@ and the lowest value of all cloud nodes counts. Comparing log indexes would not 
 
 **Open.** A cloud node does not announce a duty cycle of 1, so it then overrules no partner (`without_a_limit_overrules`, an expected failure).
 
+**Also open.** A cloud node that had caught up, and was then cut off, overrules an honest partner (`overrules_no_honest_partner`, an expected failure). The fault model had excused that, but
+[its argument failed a review](../review-of-changed-tests.md#arguments-that-no-fix-exists): a partner could forward a value that a cloud node has signed. That was not built.
+
 **Cost.** One message of about 12 bytes per session and change. A lying gateway can throttle a partner that reaches no cloud node, until it reaches one.
 
 **Test.** `tests/gateway/test_peer_duty_cycles.py`.

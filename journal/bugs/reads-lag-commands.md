@@ -14,3 +14,6 @@ Then the alarms are marked as not current, and `evaluate` answers 503 with `is_p
 **Cost.** That first read makes one pass over the summaries. After a release, `evaluate` waits for the labelled sensors' derivation.
 
 **Tests.** `tests/field/test_command_lag.py`.
+
+**Open.** P11 requires that a read with a quorum reflects the command or fails, and `alarms` does neither after the 1.5 s. A review [put that promise back](../review-of-changed-tests.md#the-promises).
+Answering 503, as `evaluate` does, was not tried (`reflects_a_reinstatement_or_fails`, an expected failure).

@@ -10,4 +10,4 @@
 
 **Cost.** That device runs for two hours. Trusting its wall clock or its planned sleep would end this, but a reboot with a clock step then looks like two hours without power, and the sensor could spend a second budget within one hour.
 
-**Test.** The last step of `test_sensor_votes_on_its_recordings_scores_them_and_survives_outages`, `test_only_a_device_that_has_rebooted_must_run_until_its_ledger_drains` and `test_a_silenced_sensor_stays_on_only_after_its_counter_has_restarted`.
+**Test.** `test_a_run_without_a_ledger_exits_unless_the_device_has_rebooted`, the last step of `test_sensor_votes_on_its_recordings_scores_them_and_survives_outages`, `test_only_a_device_that_has_rebooted_must_run_until_its_ledger_drains` and `test_a_silenced_sensor_stays_on_only_after_its_counter_has_restarted`.

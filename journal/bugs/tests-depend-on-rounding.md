@@ -12,3 +12,6 @@
 | A smooth noise's backdoor hides at most 3% of the leaks | 4.0 here | That limit joins the other triggers' expected failure, and a guard allows 6 |
 
 The first row is a new open bug: the rule forgets a weak push. We have not isolated why. The drift is built from the weighted tally, so suppressing the push probably weakens the probe that finds it.
+
+**Tests.** `test_weak_persistent_push_stays_at_the_floor_while_districts_are_silent` and the test before it, `test_district_whose_few_leak_holders_drift_stays_uncovered`, `tests/benchmarks/test_disputed_sounds.py`,
+and `test_release_removes_most_of_a_backdoor_with_a_smooth_noise`.
