@@ -35,6 +35,7 @@ from maskvote.sensor.clip_records import (
     HeldFeatures,
     RecordingId,
     compute_record_key,
+    is_date_corrected,
     is_same_recording,
     is_stamp_stale,
     list_lookup_keys,
@@ -318,9 +319,10 @@ class ClipHistory:
         source, journal_id = get_import_source(stamp), self._journal.journal_id
         is_current = original.journal_id == journal_id
         is_stamped = is_current and original.arrival.source == BatchSource.STAMPS
-        if source is None or source == original.arrival.source or stamp == original.stamp or is_stamped:
-            return None
         is_recorded = original.arrival.source < BatchSource.IMPORT
+        is_repeated = source == original.arrival.source or stamp == original.stamp
+        if source is None or is_stamped or (is_repeated and not is_date_corrected(original, file)):
+            return None
         number = original.batch_number if is_recorded else original.earlier_batch_number
         earlier_number = number if is_current else None
         arrival = self._create_arrival(source, UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)

@@ -10,7 +10,9 @@ from pathlib import Path
 from maskvote.atomic_files import sync_path, write_file
 from maskvote.errors import InputError
 from maskvote.protocol.reports import BatchSource
-from maskvote.sensor.clip_files import CLIP_SUFFIXES, iterate_clip_files, list_clip_times_s
+from maskvote.runtime.logs import logger
+from maskvote.sensor.clip_files import CLIP_SUFFIXES, get_clip_time_s, iterate_clip_files, list_clip_times_s
+from maskvote.sensor.clip_records import MAX_WRITE_PAUSE_S
 from maskvote.sensor.stamp_files import STAMP_SUFFIX, build_import_stamp, is_stamp_of_this_boot, read_stamp
 
 IMPORT_DIRECTORY_NAME = "imported"
@@ -23,6 +25,7 @@ def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarm
     """
     source = BatchSource.IMPORT_WITH_ALARMS if raises_alarms else BatchSource.IMPORT
     clips, root = [clip for path in paths for clip in _list_clips(path)], recordings_directory.resolve()
+    later_count = 0
     try:
         for path, name in clips:
             is_inside = path.parent.resolve().is_relative_to(root)
@@ -32,12 +35,21 @@ def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarm
             target.parent.mkdir(parents=True, exist_ok=True)
             write_file(Path(f"{target}{STAMP_SUFFIX}"), build_import_stamp(path, source))
             if target.exists():  # A new change time makes the sensor read the stamp of a clip that it knows.
-                os.utime(target, ns=(target.stat().st_atime_ns, target.stat().st_mtime_ns))
+                held_ns, new_ns = target.stat().st_mtime_ns, path.stat().st_mtime_ns
+                os.utime(target, ns=(target.stat().st_atime_ns, min(held_ns, new_ns)))
+                held_s, new_s = (get_clip_time_s(name, time_ns // 10**9) for time_ns in (held_ns, new_ns))
+                later_count += new_s > held_s + MAX_WRITE_PAUSE_S
             else:
                 sync_path(copy := Path(shutil.copy2(path, f"{target}.part")))
                 sync_path(copy.rename(target).parent)
     except OSError as error:
         raise InputError(f"cannot import {path} into {root}: {error.strerror}") from error
+    if later_count:
+        logger.warning(
+            "%d clips were already imported with earlier modification times, and keep those. "
+            "To change a clip's date, put it in the file's name, and import that file",
+            later_count,
+        )
     return len(clips)
 
 

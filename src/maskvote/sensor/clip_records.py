@@ -114,7 +114,7 @@ def is_same_recording(
     ):  # a copied import
         return True
     # Two listed files whose names state different times are two clips, even with one content.
-    is_undated = any(item.time_s == item.clip.modification_time_ns // 10**9 for item in (held, file))
+    is_undated = _is_undated(held) or _is_undated(file)
     return held.time_s == file.time_s or (held.stamp == file.stamp and (is_undated or not is_earlier_listed))
 
 
@@ -140,6 +140,23 @@ def is_stamp_stale(earlier: ClipRecord, file: ClipFile, stamp: bytes) -> bool:
     """Whether `stamp` was written for `earlier`, another recording, whose file `file` has replaced."""
     has_other_audio = earlier.file.clip.features != file.clip.features
     return (earlier.file.name, earlier.stamp) == (file.name, stamp) and has_other_audio
+
+
+def is_date_corrected(imported: ClipRecord, file: ClipFile) -> bool:
+    """Whether `file`, which has the audio of `imported`, dates it better.
+
+    A date in a name is deliberate. Copying only advances a modification time, so only an earlier one is.
+    """
+    held = imported.file
+    if file.time_s in (held.time_s, imported.arrival.time_s):
+        return False
+    is_dated_by_modification = _is_undated(held) and held.time_s == imported.arrival.time_s
+    is_earlier = file.time_s < held.time_s - MAX_WRITE_PAUSE_S
+    return not _is_undated(file) or (is_dated_by_modification and is_earlier)
+
+
+def _is_undated(file: ClipFile) -> bool:
+    return file.time_s == file.clip.modification_time_ns // 10**9
 
 
 def _get_content_key(file: ClipFile) -> tuple[str, bytes]:
