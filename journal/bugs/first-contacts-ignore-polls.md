@@ -15,5 +15,6 @@
 **Cost.** `scenarios/metro.toml` plans 0, 1.1 and 0.5 h more on seeds 4004 to 4006. The limit rests on one clean run at 19.8% and two overloaded ones at 22.3%.
 
 **A question for separate machines.** Does `metro.toml` take that much longer at full size, and keep every promise? One run needs 8 cores for half an hour.
+It does: 9.1, 11.1 and 9.7 h in place of 9.1, 10.0 and 9.3, without a violation. The [time tables](../time-tables/metro-after.md) precede this change.
 
 **Test.** `test_the_first_contacts_leave_room_for_the_earlier_sensors_polls`.

@@ -11,7 +11,9 @@ Waiting after every restore would be simpler, and would cost up to 12 hours also
 
 **The first version also waited** whenever the gateways held another cohort, or had lost their disks. 21 of 1,000 seeded schedules then missed their limit of 90 s for the next round, with a longest sleep of 96 s. Gateways now report their step, and wiped ones are ignored.
 
-**Open.** If all gateways are wiped too, nothing shows that the fleet was idle, and only the turnout rule protects the rounds (`gateways_are_wiped_too`). The same holds if the fleet was in the review and the backup is not.
-A further test showed it for disks that are lost while a `retrain` still waits for the idle fleet (`wait_of_a_lost_retrain`). The restored round could inherit the gateways' remaining time; that is untried.
+**Two further cases.** A later test lost the disks while a `retrain` still waited for the idle fleet. Gateways now report their round's deadline too, and the restored round inherits the median's remaining time, up to the longest sleep.
+If only the fleet or only the backup is in the review, the schedule waits one longest sleep. Without that, 27 of 54 invited sensors voted in the first three rounds, and 40 of 44 do now.
 
-**Test.** `test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitation`.
+**Open.** If all gateways are wiped too, nothing shows that the fleet was idle, and only the turnout rule protects the rounds (`gateways_are_wiped_too`).
+
+**Test.** `test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitation`, `keeps_the_wait_of_a_lost_retrain` and `the_lost_review_sent_to_sleep`.
