@@ -31,6 +31,18 @@ class Night:
     release: int = 0
     previous: "Night | None" = None  # before the last rescoring
 
+    def list_versions(self):
+        return [*(self.previous.list_versions() if self.previous else []), self]
+
+    def get_version(self, release):
+        """Return the night as the highest release up to `release` has scored it, or else as the first has.
+
+        Only the first scores and the last three are retained. Any others count as uncertain.
+        """
+        first, *later = self.list_versions()
+        version = next((night for night in reversed(later) if night.release <= release), first)
+        return replace(version, is_uncertain=True) if version in later[:-3] else version
+
 
 class LabelRange(NamedTuple):
     start_h: int
@@ -205,9 +217,9 @@ class SensorModel:
         quiet_run = next((run for run in runs if all(map(self._is_below_threshold, run))), [])
         is_new = latest.number > self.event_night.number or is_rescored
         can_end = len(quiet_run) >= 2 and is_new and self.rollout_threshold is None
-        if next((night.previous for night in self.nights if night.number > latest.number), None):
-            # New scores that came after a later night end no alarm unless the earlier ones do.
-            earlier = [night.previous or night for night in nights[-2:]]
+        if next_night := next((night for night in self.nights if night.number > latest.number), None):
+            # New scores that came after a later night end no alarm unless those at its arrival do.
+            earlier = [night.get_version(next_night.get_version(0).release) for night in nights[-2:]]
             can_end &= all(map(self._is_below_threshold, earlier)) and (
                 state != "leak" or earlier[-1].score <= 0
             )

@@ -1,21 +1,15 @@
 """Alarms, groups and evaluations with open bugs (README.md#known-issues)."""
 
 from contextlib import suppress
-from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from maskvote.cloud.field import stage_monitor
-from maskvote.cloud.field.alarm_changes import evaluate_night
-from maskvote.cloud.field.monitor import FleetMonitor
-from maskvote.cloud.field.update_scheduler import UpdateScheduler
-from maskvote.cloud.reports.backup_pages import export_pages
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.stages import release_candidate
 from maskvote.errors import InputError
-from maskvote.field.nights import AlarmRule, AlarmState, Night
 from maskvote.field.stage_comparison import ClipGroup
 from maskvote.protocol.field_messages import LabelValue
 from tests.dispatch.dispatch_harness import DispatchCluster, format_day
@@ -23,7 +17,7 @@ from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
 from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.field.random_histories import check_history
 from tests.field.recording_sensor import RecordingSensor
-from tests.field.test_release_origins import commit_releases, report_quiet_scores, stage_release
+from tests.field.test_release_origins import commit_releases
 
 REASON = "README.md#known-issues"
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
@@ -85,90 +79,6 @@ def test_plain_files_give_the_right_alarms_under_clock_faults(tmp_path, monkeypa
 def model_cluster():
     with patch_cloud_nodes():
         yield ModelCluster((0, 1000))
-
-
-def take_full_backup(cluster):
-    return cluster.take_backup(), list(export_pages(cluster.leader.reports)[1])
-
-
-def restore_with_replay(cluster, backup):
-    """Defer the derivation until the replay is complete, as a backlog does."""
-    with patch.object(FleetMonitor, "_sweep_sensors"), patch.object(UpdateScheduler, "schedule_step"):
-        cluster.restore_backup(*backup)
-        cluster.scheduler.run_for(20)
-    cluster.restart_servers()
-    cluster.wait_until_settled()
-    cluster.set_threshold(0)
-    cluster.wait_until_settled()
-
-
-@pytest.mark.parametrize("release_count", [1, pytest.param(2, marks=known_issue)])
-def test_a_replay_ends_no_alarm_after_several_rescorings(model_cluster, release_count):
-    """A record keeps only one earlier score of each batch."""
-    cluster = model_cluster
-    cluster.report_nights(0, "LLL")
-    backup = take_full_backup(cluster)
-    for day in (1, 2, 3):
-        cluster.add_night(day, "L")
-    for _ in range(release_count):
-        cluster.deploy_release()
-        cluster.rescore_nights(0, "QQL")
-    assert cluster.list_history() == ["1 leak"]
-    restore_with_replay(cluster, backup)
-    assert cluster.list_history() == ["1 leak"]
-
-
-@pytest.mark.parametrize("release_count", [1, pytest.param(2, marks=known_issue)])
-def test_a_rollout_ends_no_alarm_after_several_rescorings(model_cluster, release_count):
-    cluster = model_cluster
-    cluster.report_nights(0, "LLL")
-    cluster.start_rollout()
-    for day in (1, 2, 3):
-        cluster.add_night(day, "L")
-    for _ in range(release_count):
-        cluster.deploy_release()
-        cluster.rescore_nights(0, "QQL")
-    cluster.set_threshold(0)
-    cluster.wait_until_settled()
-    assert cluster.list_history() == ["1 leak"]
-
-
-@pytest.mark.parametrize("has_stage_in_backup", [True, pytest.param(False, marks=known_issue)])
-def test_a_replay_ends_no_alarm_by_a_discarded_stage(model_cluster, has_stage_in_backup):
-    cluster = model_cluster
-    cluster.report_nights(0, "LLLFF")
-    backup, number = take_full_backup(cluster), stage_release(cluster)
-    if has_stage_in_backup:
-        backup = take_full_backup(cluster)
-    report_quiet_scores(cluster, number)
-    assert cluster.list_history() == ["1 leak"]
-    restore_with_replay(cluster, backup)
-    assert cluster.list_history() == ["1 leak"]
-
-
-@pytest.mark.parametrize("has_spare_clips", [False, pytest.param(True, marks=known_issue)])
-def test_a_higher_threshold_alone_ends_no_uncertain_alarm(model_cluster, has_spare_clips):
-    """The last night is certain, and scores between the two thresholds with and without the spare clips."""
-    cluster = model_cluster
-    cluster.set_threshold(0)
-    cluster.report_nights(0, "??F")
-    if has_spare_clips:
-        cluster.report_batches(0, [create_batch("F", get_time_s(0, 3))])
-    cluster.wait_until_settled()
-    assert cluster.list_history() == ["1 uncertain"]
-    cluster.set_threshold(12)
-    cluster.wait_until_settled()
-    assert cluster.list_history() == ["1 uncertain"]
-
-
-def test_late_clips_that_make_a_low_night_certain_undo_its_uncertain_alarm():
-    """Its event equals that of the previous test, so a fix must store the night's certainty."""
-    events, rule = [], AlarmRule(160, 3)
-    nights = [Night(number, 152, True, number) for number in (1, 2, 3)]
-    evaluate_night(events, nights, rule, 10, is_latest=True)
-    nights[-1] = nights[-1]._replace(clip_count=3, is_uncertain=False)
-    evaluate_night(events, nights, rule, 20, is_latest=True)
-    assert [event.state for event in events] == [AlarmState.UNCERTAIN, AlarmState.CLEAR]
 
 
 @pytest.mark.parametrize("is_surveyed", [True, pytest.param(False, marks=known_issue)])

@@ -5,10 +5,11 @@ import zlib
 from functools import reduce
 from itertools import permutations
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud.reports import records
+from maskvote.cloud.reports import record_codec, record_tables, records
 from maskvote.cloud.reports.records import Record, merge_records
 from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.report_backhaul import MAX_TIME_S
@@ -130,16 +131,45 @@ def test_a_tampered_sensor_cannot_grow_its_record_without_limit():
     assert sum(len(journal.batches) for journal in journals) == records.MAX_BATCH_COUNT
 
 
-@pytest.mark.parametrize("releases", list(permutations([3, 5, 8])))
-def test_record_keeps_the_scores_of_the_two_highest_releases_in_any_order(releases):
+def test_record_keeps_the_scores_of_the_lowest_and_the_three_highest_releases_in_any_order():
     parts = [
         encode_arrivals([(create_report(0, score_bin=100 + release, release=release), START_S, None)])
-        for release in releases
+        for release in (1, 2, 3, 5, 8)
     ]
-    record = Record(reduce(merge_records, parts))
+    (data,) = {
+        merge_records(reduce(merge_records, order[:count]), reduce(merge_records, order[count:]))
+        for order in permutations(parts)
+        for count in (2, 4)
+    }
+    record = Record(data)
     ((stored, previous),) = record.find_previous_scores(5).items()
     assert (stored.release, stored.batch.score_bin, previous.score_bin) == (8, 108, 105)
-    assert record.list_journals()[0].batches == [stored] and not record.find_previous_scores(3)
+    assert record.list_journals()[0].batches == [stored] and not record.find_previous_scores(2)
+    assert [version.batch.score_bin for version in record.list_score_versions()[stored]] == [
+        101,
+        103,
+        105,
+        108,
+    ]
+
+
+def test_a_record_at_all_of_its_limits_can_be_decoded():
+    tables = record_codec.create_empty_tables()
+    tables.origins = {
+        record_codec.Origin(b"jid", generation, True): record_codec.Activity(1)
+        for generation in range(records.MAX_JOURNAL_COUNT)
+    }
+    row_counts = {
+        "batches": records.MAX_BATCH_COUNT,
+        "previous": records.MAX_BATCH_COUNT * (record_tables.RECENT_SCORE_COUNT + 1),
+        "arrivals": records.MAX_ANCHOR_COUNT,
+        "tokens": records.MAX_ANCHOR_COUNT,
+        "archive": records.MAX_ARCHIVED_COUNT,
+    }
+    for name, row_count in row_counts.items():
+        setattr(tables, name, np.ones((row_count, getattr(tables, name).shape[1]), np.uint32))
+    decoded, _ = record_codec.decode_tables(record_codec.encode_tables(tables))
+    assert list(map(len, decoded.list_tables())) == list(row_counts.values())
 
 
 @pytest.mark.parametrize("order", [1, -1])

@@ -88,7 +88,7 @@ def collect_facts(
         len(history.nights),
         _get_start_s(later_events) if later_events else MAX_TIME_S,
         min(rule.threshold_bin, THRESHOLD_BIN),
-        undeployed_releases,
+        undeployed_releases.narrow_to_sensor(history.nights),
     )
     candidates = history.nights[-1:] + history.extremes
     outcomes = {(facts.is_quiet(night), facts.is_loud(night)) for night in candidates}

@@ -119,20 +119,6 @@ def analyze_records(inputs: Sequence[AnalysisInputs], now_s: int) -> list[Analys
     return analyses
 
 
-def find_previous_nights(record: bytes, calendar: NightCalendar, now_s: int) -> dict[int, Night]:
-    """Return by number each night that a release has scored again, with its scores before that."""
-    previous = (decoded := Record(record)).find_previous_scores()
-    journals = [sensor_nights.date_journal(journal, calendar, now_s) for journal in decoded.list_journals()]
-    groups = sensor_nights.group_scored_batches(journals, is_for_alarms=True)
-    numbers = {number for number, group in groups.items() if any(stored in previous for stored, _ in group)}
-    for journal in journals:
-        journal.batches[:] = [
-            (s._replace(batch=previous.get(s, s.batch)), date) for s, date in journal.batches
-        ]
-    nights = sensor_nights.build_nights(journals, [], calendar, now_s).nights
-    return {night.number: night for night in nights if night.number in numbers}
-
-
 def _list_expired_nights(
     journals: list[DatedJournal], nights: list[Night], calendar: NightCalendar
 ) -> list[int]:

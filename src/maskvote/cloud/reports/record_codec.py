@@ -35,7 +35,7 @@ BATCH_KEY_LENGTH, BATCH_COLUMN_COUNT = 11, 22
 JOURNAL_ID, EARLIEST_S, LATEST_S, SPAN_S = 0, 2, 3, 4
 ARCHIVE_COLUMN_COUNT = 5
 
-MAX_DECOMPRESSED_SIZE_BYTES = 2**21  # twice that of a record at all of its limits
+MAX_DECOMPRESSED_SIZE_BYTES = 2**21  # A record at all of its limits has 1.8 MB.
 
 _HEADER = struct.Struct("<BHHHH")  # the numbers of origins, batches, archived batches, arrivals and tokens
 _COUNT = struct.Struct("<H")  # of the previous scores
@@ -98,7 +98,8 @@ class Activity(NamedTuple):
 class RecordTables:
     """The rows of each table ascend, and have distinct keys.
 
-    `previous` has the scores of the second highest release for some of the `batches`, with the TIME 0.
+    `previous` has the scores of lower releases for some of the `batches`, with the TIME 0. Its key includes
+    the release.
     """
 
     origins: dict[Origin, Activity]  # in the order of their indexes

@@ -23,6 +23,8 @@ from maskvote.cloud.reports.record_codec import (
 )
 from maskvote.protocol.reports import MAX_REPORT_BATCH_COUNT
 
+RECENT_SCORE_COUNT = 2  # of a batch's earlier scores that stay, beside its first ones
+
 Mask = NDArray[np.bool_]
 
 
@@ -79,7 +81,7 @@ def merge_tokens(held: Table, added: Table) -> Table:
 
 
 def merge_batches(held: Table, added: Table, previous: list[Table]) -> tuple[Table, Table]:
-    """Return the batches with their highest scores, and the highest scores of a lower release.
+    """Return the batches with their highest scores, and the retained scores of lower releases.
 
     A batch keeps its first arrival by the rule of `merge_arrivals`, whichever scores that report had.
     """
@@ -96,8 +98,20 @@ def merge_batches(held: Table, added: Table, previous: list[Table]) -> tuple[Tab
     batches[:, IS_UNCONFIRMED], batches[:, TIME] = np.divmod(arrivals, 2**32)
     candidates = np.concatenate([table.compress(~is_change[1:], axis=0), *previous])
     candidates[:, IS_UNCONFIRMED:] = 0
-    candidates = sort_rows(select_previous_scores(candidates, batches))
-    return batches, candidates.compress(_mark_key_changes(candidates, BATCH_KEY_LENGTH)[1:], axis=0)
+    return batches, _limit_previous_scores(sort_rows(select_previous_scores(candidates, batches)))
+
+
+def _limit_previous_scores(table: Table) -> Table:
+    """Keep one sorted row for each batch's lowest release, and for its RECENT_SCORE_COUNT highest ones.
+
+    Invariant: a dropped row would also be dropped from any larger table, so records merge in any order.
+    """
+    table = table.compress(_mark_key_changes(table, RELEASE + 1)[1:], axis=0)
+    is_change = _mark_key_changes(table, BATCH_KEY_LENGTH)
+    is_kept = is_change[:-1].copy()
+    for offset in range(RECENT_SCORE_COUNT):
+        is_kept[: max(0, len(table) - offset)] |= is_change[1 + offset :]
+    return table.compress(is_kept, axis=0)
 
 
 def select_previous_scores(candidates: Table, batches: Table) -> Table:
