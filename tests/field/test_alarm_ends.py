@@ -25,6 +25,10 @@ def take_full_backup(cluster):
     return cluster.take_backup(), list(export_pages(cluster.leader.reports)[1])
 
 
+def list_states(cluster):
+    return [event.split()[1] for event in cluster.list_history()]
+
+
 def restore_with_replay(cluster, backup):
     """Defer the derivation until the replay is complete, as a backlog does."""
     with patch.object(FleetMonitor, "_sweep_sensors"), patch.object(UpdateScheduler, "schedule_step"):
@@ -150,21 +154,22 @@ def test_an_end_needs_the_scores_at_the_arrival_of_the_next_night(
     assert cluster.list_history() == expected
 
 
-def test_an_end_under_a_discarded_release_returns_once_the_restored_one_has_scored_the_last_night(cluster):
+@pytest.mark.parametrize(("letters", "delayed_count"), [("QQL", 1), ("QQLLL", 0)])
+def test_an_end_under_a_discarded_release_awaits_the_next_alarm_or_release(cluster, letters, delayed_count):
     cluster.deploy_release()
     cluster.report_nights(0, "LLL")
     backup = take_full_backup(cluster)
     cluster.deploy_release()
     cluster.rescore_nights(0, "LLL")
-    for day, letter in enumerate("QQLLL", 1):
+    for day, letter in enumerate(letters, 1):
         cluster.add_night(day, letter)
-    expected = ["1 leak", "1 clear", "2 leak"]
-    assert cluster.list_history() == expected
+    expected = list_states(cluster)
+    assert expected[:2] == ["leak", "clear"]
     restore_with_replay(cluster, backup)
-    assert cluster.list_history() == expected[:1]
+    assert list_states(cluster) == expected[: len(expected) - delayed_count]
     cluster.rescore_nights(0, "L")
     cluster.wait_until_settled()
-    assert [event.split()[1] for event in cluster.list_history()] == ["leak", "clear", "leak"]
+    assert list_states(cluster) == expected
 
 
 def test_a_discarded_release_that_the_fleet_keeps_ends_alarms_by_nights_after_the_restore(cluster):
@@ -176,3 +181,19 @@ def test_a_discarded_release_that_the_fleet_keeps_ends_alarms_by_nights_after_th
     for day in (1, 2):
         cluster.add_night(day, "Q")
     assert cluster.list_history() == ["1 leak", "1 clear"]
+
+
+@pytest.mark.parametrize("outcome", ["no_leak", "unknown", "leak"])
+@pytest.mark.parametrize(("letter", "state"), [("L", "leak"), ("?", "uncertain")])
+def test_a_closed_alarm_hides_no_later_one_during_a_stage(cluster, outcome, letter, state):
+    cluster.report_nights(0, "LLL")
+    cluster.close_alarms("0-1", outcome=outcome)
+    cluster.scripts[0].release = stage_release(cluster)
+    for day, night in enumerate("QQ" + 2 * letter, 1):
+        cluster.add_night(day, night)
+    assert cluster.list_history() == ["1 leak"]
+    for day, night in enumerate(letter + "QQQ", 5):
+        cluster.add_night(day, night)
+        assert (cluster.get_alarm().state, cluster.get_alarm().status) == (state, "open")
+    expected = ["1 leak", "1 clear", f"2 {state}"]
+    assert [cluster.list_history(cloud=cloud) for cloud in range(3)] == [expected] * 3
