@@ -19,11 +19,8 @@ The first version missed the earlier scores of a sensor whose key had been rotat
 
 **Cost.** An end before the latest night decodes the sensor's record once more.
 
-**Limits.** A record keeps one earlier score, so two later releases that both call those nights quiet still end the alarm in a replay. A replay can also start an alarm by the later scores.
-The restored log does not know whether a discarded release was only staged, so its scores of the latest two nights can end an alarm until the sensor has rescored them.
+**Limit.** A replay can start an alarm by the later scores.
 
 **Tests.** `test_a_restore_of_an_earlier_backup_ends_only_the_alarms_that_had_ended`, and `test_the_end_of_a_rollout_ends_no_alarm_by_later_scores_of_past_nights`.
 
-**Still open.** An independent check reproduced both limits in process, each with a passing control. Two rescorings end the alarm also at the end of a rollout, without any restore.
-The first needs each batch's original score in the record, which changes its format. The second needs to know whether a discarded release was deployed: counting all as staged would end no alarm for as long as the fleet keeps one.
-Neither fix was tried. `after_several_rescorings` and `by_a_discarded_stage` are expected failures.
+An independent check found two cases that this fix missed: [several rescorings](several-rescorings-end-alarm.md) and [a discarded stage](discarded-stage-ends-alarm.md).

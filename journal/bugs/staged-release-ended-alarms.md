@@ -13,6 +13,6 @@ also make no night quiet for a closure.
 The first fix knew only the stages in the node's own log. An independent test of it cut a node from its peers, which then ended the alarms. A release above the deployed one now counts as staged.
 It also went by the sensor's highest release, so after a stop, a first report with new scores for old nights let the staged scores of the last ones end the alarm. Each night's own release now decides.
 
-**Cost.** While a stage lasts, its sample's alarms do not end, and its repairs are not confirmed.
+**Cost.** While a stage lasts, its sample's alarms do not end, and its repairs are not confirmed. That [hid a leak behind a closure](closure-hides-leak-during-stage.md), so the next alarm now ends one.
 
 **Test.** `tests/field/test_release_origins.py`.
