@@ -20,7 +20,10 @@
 **The first version believed every cloud node.** An independent test started one that had missed the command, and a gateway went back from 1% to 3.6%. Only a node that has caught up since its start now overrules a partner,
 and the lowest value of all cloud nodes counts. Comparing log indexes would not help, since a liar can claim any.
 
-**Open.** A cloud node does not announce a duty cycle of 1, so it then overrules no partner (`without_a_limit_overrules`, an expected failure).
+**A duty cycle of 1 was not announced,** so a follower then overruled no lying partner. It now is (`without_a_limit_overrules`). Announcing it at all times was tried first, and broke P13:
+a node that was cut off before the first limit kept its gateway at 100% (`has_missed_the_first_limit`). A node therefore announces 1 only while it follows a leader.
+
+**Open.** A node that follows no leader, and knows no limit, overrules no lying partner (`without_a_limit_or_a_leader`, an expected failure). The gateway gets the same messages as from an honest partner, so this needs the signed value below.
 
 **Also open.** A cloud node that had caught up, and was then cut off, overrules an honest partner (`overrules_no_honest_partner`, an expected failure). The fault model had excused that, but
 [its argument failed a review](../review-of-changed-tests.md#arguments-that-no-fix-exists): a partner could forward a value that a cloud node has signed. That was not built.

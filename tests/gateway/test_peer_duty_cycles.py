@@ -6,6 +6,7 @@ from maskvote.cloud.state import commands
 from maskvote.protocol.backhaul_messages import DutyCycleLimit
 from tests.cloud.cluster_harness import Cluster
 from tests.reports.report_harness import restart_machines
+from tests.simulation.deterministic.scenarios import cut_links
 
 
 def isolate_gateway(cluster, machines, index=0):
@@ -67,7 +68,6 @@ def test_a_cloud_node_that_has_not_caught_up_does_not_raise_the_limit_again():
         assert list_limits(cluster) == [0.05] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_a_follower_without_a_limit_overrules_a_lying_partner():
     cluster = Cluster()
     follower = next(cloud for cloud in cluster.clouds if cloud.node is not cluster.leader)
@@ -75,5 +75,27 @@ def test_a_follower_without_a_limit_overrules_a_lying_partner():
     for index in (1, 2):  # so that it cannot lead
         isolate_gateway(cluster, [follower], index)
     cluster.scheduler.run_for(30)
+    cluster.gateways[0].node.handle_message(cluster.gateways[1].name, DutyCycleLimit(0.001))
+    assert list_limits(cluster)[0] == 1
+
+
+def isolate_follower_with_gateway(cluster):
+    """Leave a follower only gateway 0, and that gateway no other cloud node."""
+    follower = next(cloud for cloud in cluster.clouds if cloud.node is not cluster.leader)
+    others = [cloud for cloud in cluster.clouds if cloud is not follower]
+    cut_links(cluster, follower, [*others, *cluster.gateways[1:]])
+    cut_links(cluster, cluster.gateways[0], others)
+    cluster.scheduler.run_for(30)
+
+
+def test_a_cloud_node_that_has_missed_the_first_limit_overrules_no_partner():
+    isolate_follower_with_gateway(cluster := Cluster())
+    configure_duty_cycle(cluster, 0.05)
+    assert list_limits(cluster) == [0.05] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_cloud_node_without_a_limit_or_a_leader_overrules_a_lying_partner():
+    isolate_follower_with_gateway(cluster := Cluster())
     cluster.gateways[0].node.handle_message(cluster.gateways[1].name, DutyCycleLimit(0.001))
     assert list_limits(cluster)[0] == 1

@@ -526,7 +526,9 @@ class CloudNode:
     def _announce_duty_cycle(self) -> None:
         radio = self.state.parameters.radio
         duty_cycle = radio.gateway_duty_cycle if radio else 1.0
-        self._duty_cycle_announcer.set_duty_cycle(duty_cycle, self.log.is_caught_up)
+        # A node that follows no leader may have missed a limit, so it does not announce that none exists.
+        is_current = duty_cycle < 1 or self.log.leader_index not in (None, self.index)
+        self._duty_cycle_announcer.set_duty_cycle(duty_cycle, self.log.is_caught_up and is_current)
 
     def _send_cloud_addresses(self, peers: list[str]) -> None:
         if any(record.generation for record in self.state.topology.clouds):

@@ -29,6 +29,8 @@ class PeerDutyCycles:
         self._limits[peer] = message.duty_cycle
         if message.is_caught_up and _is_cloud(peer):
             self._caught_up_clouds.add(peer)
+        else:
+            self._caught_up_clouds.discard(peer)
 
     def update_ceiling(self, has_leader: bool, peers: Collection[str]) -> None:
         """Call this after any change of the limits, the leader or the connected `peers`."""
