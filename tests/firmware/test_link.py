@@ -10,8 +10,10 @@ from maskvote.protocol.sensor_messages import Vote, encode_vote_request
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.protocol.votes import VoteStatus
 from maskvote.sensor.config import GatewayAddress
-from tests.firmware.board import create_network, create_span
-from tests.firmware.layers import ModelKind, UpdateResult, start_layers
+from maskvote.training.plan_radio import CREDIT_LIFETIME_S
+from tests.firmware.board import Status, create_network, create_span
+from tests.firmware.layers import Layers, ModelKind, UpdateResult, start_layers
+from tests.gateway.test_duty_cycle import RADIO, flood_before_requests, send_hello
 from tests.sensor.radio_harness import LATENCY_S
 
 UNANSWERED = -1
@@ -60,6 +62,18 @@ def test_opens_a_new_session_after_a_gateway_restart():
     assert sensor.run_fetch() == UpdateResult.ACCEPTED
     network.start_gateway(0, network.kill_gateway(0))
     assert send_vote(sensor, network.create_payload()) is VoteStatus.SAVED
+
+
+def test_opens_a_session_during_a_flood_that_names_it():
+    sensor = Layers(network := create_network(radio=RADIO))
+    assert sensor.start("maskvote_start_sensor") is Status.OK
+    network.kill_gateway(1)
+    network.commit_round(is_training=False)
+    network.publish_release()
+    network.clock.advance_time(CREDIT_LIFETIME_S)
+    flood_before_requests(network, lambda _: send_hello(network, 0))
+    assert sensor.call("maskvote_run_wake") == Status.OK
+    assert sensor.load_levels(ModelKind.RELEASE) == network.release.publication.levels
 
 
 def test_resumes_a_download_at_the_other_gateway():

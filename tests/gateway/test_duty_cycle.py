@@ -1,5 +1,6 @@
 """P13, measured by the simulator's independent meter."""
 
+import itertools
 import random
 
 import numpy as np
@@ -9,9 +10,9 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from maskvote.gateway.duty_cycle import DutyCycleLimiter, Priority
-from maskvote.protocol import coap
+from maskvote.protocol import coap, oscore
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.urgent_hello import compute_urgency_tag
+from maskvote.protocol.urgent_hello import compute_retry_tag, compute_urgency_tag
 from maskvote.sensor.agent import WakeResult
 from maskvote.simulation.history.radio_checks import measure_duty_cycles
 from maskvote.simulation.history.records import TRANSMISSION_ROW
@@ -45,7 +46,7 @@ def create_limiter(times_s):
 
 def send_hello(network, sensor_index, options=()):
     hello = coap.Message(
-        coap.POST, {coap.URI_PATH: messages.HELLO_PATH} | dict(options), bytes([sensor_index])
+        coap.POST, {coap.URI_PATH: messages.HELLO_PATH} | dict(options), oscore.encode_integer(sensor_index)
     )
     data = coap.encode_message(hello, coap.encode_header(coap.NON_CONFIRMABLE, coap.POST, 1, b""))
     network.gateways[0].service.handle_datagram(data, -1)
@@ -136,27 +137,89 @@ def test_flood_of_hellos_does_not_prevent_a_session_a_download_or_a_vote():
     assert agent.release == network.release and not agent.host.counters["retries"]
 
 
-@pytest.mark.parametrize(
-    "flooded_index",
-    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/flood-spends-budgets.md"))],
-)
-def test_flood_that_names_a_sensor_does_not_spend_its_budget_after_a_gateway_restart(flooded_index):
-    network = RadioNetwork(radio=RADIO)
+def send_forged_request(network, sensor_index):
+    option = oscore.encode_option(oscore.RequestOption(b"\x01", oscore.encode_integer(sensor_index), None))
+    request = coap.Message(coap.POST, {coap.OSCORE: option}, bytes(20))
+    network.gateways[0].service.handle_datagram(
+        coap.encode_datagram(coap.NON_CONFIRMABLE, 1, b"", request), -1
+    )
+
+
+def restart_before_release(network):
+    """Return a sensor whose session the primary has lost."""
     network.run_wake(agent := network.boot_sensor())
     network.start_gateway(0, network.kill_gateway(0))
     network.clock.advance_time(CREDIT_LIFETIME_S)
     network.commit_round(is_training=False)
     network.publish_release()
+    return agent
 
-    def flood_before_request(item):
+
+def flood_before_requests(network, send_datagram):
+    """`send_datagram` gets a running count."""
+    counts = itertools.count()
+
+    def get_delays(item):
         for _ in range(200 * item.is_uplink):
-            send_hello(network, flooded_index)
+            send_datagram(next(counts))
         return [0.01]
 
-    network.get_delays, available_bytes = flood_before_request, agent.budget.get_available_bytes()
+    network.get_delays = get_delays
+
+
+def check_release_is_cheap(network, agent):
+    available_bytes = agent.budget.get_available_bytes()
     network.run_wake(agent)
     assert agent.release == network.release
     assert available_bytes - agent.budget.get_available_bytes() < 0.05 * agent.budget.capacity_bytes
+
+
+@pytest.mark.parametrize("send_datagram", [send_hello, send_forged_request])
+@pytest.mark.parametrize("flooded_index", [1, 0])
+def test_flood_that_names_a_sensor_does_not_spend_its_budget_after_a_gateway_restart(
+    flooded_index, send_datagram
+):
+    agent = restart_before_release(network := RadioNetwork(radio=RADIO))
+    flood_before_requests(network, lambda _: send_datagram(network, flooded_index))
+    check_release_is_cheap(network, agent)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_flood_that_replays_a_sensors_request_does_not_spend_its_budget_after_a_gateway_restart():
+    agent = restart_before_release(network := RadioNetwork(radio=RADIO))
+    request = [item.data for item in network.transmissions if item.is_uplink][-1]
+    flood_before_requests(network, lambda _: network.gateways[0].service.handle_datagram(request, -1))
+    check_release_is_cheap(network, agent)
+
+
+def test_flood_that_names_a_whole_district_leaves_a_sensor_its_first_challenge():
+    agent = restart_before_release(network := RadioNetwork(500, radio=replace(RADIO, gateway_duty_cycle=0.1)))
+    for count in range(1200):  # These take all credit of their priority, and 800 more would have it.
+        send_hello(network, count % 500)
+    flood_before_requests(network, lambda count: send_hello(network, count % 500))
+    agent.host.counters.clear()
+    check_release_is_cheap(network, agent)
+    assert not agent.host.counters["retries"]
+
+
+@pytest.mark.parametrize("send_datagram", [send_hello, send_forged_request])
+def test_flood_that_names_a_sensor_costs_it_one_hello_after_its_own_restart(send_datagram):
+    restart_before_release(network := RadioNetwork(radio=RADIO))
+    network.kill_gateway(1)
+    flood_before_requests(network, lambda _: send_datagram(network, 0))
+    check_release_is_cheap(network, agent := network.boot_sensor())
+    assert agent.host.counters["retries"] == 1
+
+
+def test_a_restarted_gateway_serves_no_request_under_the_stored_session():
+    restart_before_release(network := RadioNetwork(radio=RADIO))
+    request = [item.data for item in network.transmissions if item.is_uplink][-1]
+    network.transmissions.clear()
+    network.gateways[0].service.handle_datagram(request, 0)
+    network.clock.advance_time()
+    assert [coap.decode_datagram(item.data).message.code for item in network.transmissions] == [
+        coap.UNAUTHORIZED
+    ]
 
 
 def test_alarm_gets_a_session_and_receipts_while_downloads_take_all_airtime():
@@ -193,6 +256,17 @@ def test_alarm_gets_a_session_when_other_hellos_get_none_and_a_flood_has_named_i
     assert network.run_wake(network.boot_sensor(1)) is WakeResult.UNREACHABLE
     network.run_wake(agent)
     assert [len(batches) for batches in network.batches] == [4, 4]
+
+
+@pytest.mark.parametrize(("key_owner", "expected"), [(0, 4), (1, 0)])
+def test_a_replayed_retry_tag_gets_four_challenges_and_another_sensors_none(key_owner, expected):
+    network = RadioNetwork(radio=replace(RADIO, gateway_duty_cycle=0.1))
+    network.clock.advance_time(CREDIT_LIFETIME_S)
+    exhaust_credit(network, Priority.CHALLENGE)
+    tag = compute_retry_tag(network.gateways[0].node.intake.get_pair_key(key_owner))
+    for _ in range(10):
+        send_hello(network, 0, {coap.ETAG: tag})
+    assert len(list_downlink(network)) == expected
 
 
 @pytest.mark.parametrize(("key_owner", "expected"), [(0, 4), (1, 0)])

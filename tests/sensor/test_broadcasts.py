@@ -210,7 +210,6 @@ def test_a_sensor_downloads_if_no_window_precedes_the_deadline():
     assert network.start_listener().release == network.release
 
 
-@pytest.mark.xfail(strict=True, reason="a restarted gateway does not know the deadline of its release")
 def test_a_restarted_gateway_announces_no_window_beyond_the_deadline():
     network = BroadcastNetwork()
     network.end_schedule()
@@ -218,6 +217,28 @@ def test_a_restarted_gateway_announces_no_window_beyond_the_deadline():
     network.start_gateway(0, network.kill_gateway(0))
     network.clock.advance_time(network.plan_cohort().plan.max_sleep_s - PERIOD_S)
     assert network.start_listener().release == network.release
+
+
+def test_a_gateway_that_learns_of_a_release_late_announces_no_window_beyond_the_deadline():
+    network = BroadcastNetwork()
+    network.end_schedule()
+    (gateway := network.gateways.pop(0)).node.handle_disconnect(CLOUD)
+    network.publish_release()
+    network.clock.advance_time(network.plan_cohort().plan.max_sleep_s - PERIOD_S)
+    network.gateways[0] = gateway
+    network.publish_state()
+    assert network.start_listener().release == network.release
+
+
+def test_a_restarted_gateway_replaces_downloads_again_after_a_longest_sleep():
+    network = BroadcastNetwork()
+    network.end_schedule()
+    network.publish_release()
+    network.start_gateway(0, network.kill_gateway(0))
+    network.clock.advance_time(network.plan_cohort().plan.max_sleep_s + 1)
+    assert (agent := network.start_listener()).release is None
+    network.clock.advance_time(2 * PERIOD_S)
+    assert agent.host.counters["broadcasts_received"] == 1
 
 
 @pytest.mark.parametrize("options", [{"radio": {"broadcast_address": ""}}, {"broadcast_address": ""}])

@@ -37,7 +37,7 @@ from maskvote.training.plan_radio import (
 MIN_WAITING_SENSOR_COUNT = 3
 RELEASE_DELAY_S = 30.0  # for computing a release and sending it to the gateways; at most a period
 WAKE_DURATION_PERIODS, MAX_WAKE_DURATION_S = 0.1, 10.0  # the rest of a wake, after its announcement
-LATE_WINDOW_COUNT = 3  # once the release's deadline has passed, or a restart has lost it
+LATE_WINDOW_COUNT = 3  # once the release's deadline has certainly passed
 # A poll is delayed only within this share of the poll interval, so that its own windows precede the deadline.
 MAX_DELAYED_POLL_SHARE = 0.5
 
@@ -198,13 +198,16 @@ class BroadcastAnnouncer:
         return sum(time_s >= now_s - self._interval_s for time_s in times_s.values()) >= min_count
 
     def _count_timely_windows(self, delay_s: float, has_base: bool) -> int:
-        """Return how many windows leave two intervals for a download before the release's deadline (P10)."""
-        windows = self._windows
-        deadline_s = self._intake.admission.deadline_s + windows.offset_s
-        if deadline_s < windows.get_time_s():
+        """Return how many windows leave two intervals for a download before the release's deadline (P10).
+
+        While the deadline may come at any time, as after a restart, only a deferred download gets windows.
+        """
+        windows, admission = self._windows, self._intake.admission
+        if admission.latest_deadline_s + windows.offset_s < windows.get_time_s():
             return LATE_WINDOW_COUNT
         first_s = windows.find_window_s(delay_s, self._interval_s, has_base)
-        return min(WINDOW_COUNT, math.floor((deadline_s - first_s) / self._interval_s) - 1)
+        remaining_s = max(0.0, admission.earliest_deadline_s + windows.offset_s - first_s)
+        return min(WINDOW_COUNT, math.floor(remaining_s / self._interval_s) - 1)
 
     def _is_enabled(self, sensor_index: int) -> bool:
         intake = self._intake

@@ -8,7 +8,7 @@ savings to remain:
 - 2%: broadcast.
 - 6%: a download that has begun, or has a slot.
 - 12%: short reply to a poll or vote.
-- 14%: a sensor's first four challenges per session.
+- 13%; 14%: per sensor and session, four challenges for datagrams under its key; four for any datagram.
 - 16%; 22%: start of a release's download; of any other. Otherwise the reply gives the sensor a later slot.
 - 60%: further challenges, unprotected errors, replays, replies to a sensor above its budget.
 """
@@ -39,6 +39,7 @@ class Priority(Enum):
     BROADCAST = 0.02
     ADMITTED = 0.06  # a download that has begun or has a slot, or else the deferrals would starve it
     REPLY = 0.12  # a short one, to a poll or a vote
+    AUTHENTIC_CHALLENGE = 0.13  # above a flood, which takes every sensor's first challenges
     CHALLENGE = 0.14
     RELEASE = 0.16
     DOWNLOAD = 0.22

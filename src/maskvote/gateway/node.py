@@ -367,6 +367,8 @@ class GatewayNode:
                 self.intake.broadcast_windows.write_row()
             case storage.PEER_DUTY_CYCLE_TABLE:
                 self._duty_cycles.write_row()
+            case storage.SESSION_TABLE:
+                self.intake.challenges.write_row(key)
             case storage.ABSTENTION_TABLE:
                 self._vote_log.rewrite_abstentions()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:

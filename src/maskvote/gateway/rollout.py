@@ -72,6 +72,9 @@ class AdmissionControl:
         self._download_s = self._download_bytes = self._seconds_per_byte = self._max_sensor_s = 0.0
         self._period_end_s = self._queue_end_s = self._late_start_s = self._late_end_s = -math.inf
         self._release_s = self._polled_s = self.deadline_s = -math.inf
+        # The release was deployed between these times, so its true deadline is between the next two.
+        self._earliest_release_s = self._latest_release_s = -math.inf
+        self.earliest_deadline_s = self.latest_deadline_s = -math.inf
         self._period_s = self._busy_s = 0.0  # The second is this period's.
         self._sensor_busy_s: dict[int, float] = {}
         self._has_admitted = False
@@ -100,10 +103,14 @@ class AdmissionControl:
             self._period_end_s, self._has_admitted = period_end_s, False
             self._busy_s, self._sensor_busy_s = 0.0, {}
 
-    def observe_release(self, release_number: int, now_s: float) -> None:
-        """Call at each update, with 0 before the first release. After a boot, its deadline may be past."""
+    def observe_release(self, release_number: int, now_s: float, last_leader_s: float) -> None:
+        """Call at each update, with 0 before the first release. After a boot, its deadline may be past.
+
+        The gateway last had a leader at `last_leader_s`, and may have missed the release since.
+        """
         if release_number != self._release_number:
             self._release_s = -math.inf if self._release_number is None else now_s
+            self._earliest_release_s, self._latest_release_s = min(self._release_s, last_leader_s), now_s
             self._release_number, self._admission_times_s = release_number, {}
             self._queue_end_s = self._late_start_s = self._late_end_s = -math.inf
 
@@ -111,6 +118,8 @@ class AdmissionControl:
         """Call at each request."""
         self._polled_s = self._release_s + plan.poll_interval_s
         self.deadline_s = self._release_s + plan.max_sleep_s
+        self.earliest_deadline_s = self._earliest_release_s + plan.max_sleep_s
+        self.latest_deadline_s = self._latest_release_s + plan.max_sleep_s
 
     def admit_download(self, sensor_index: int, now_s: float) -> bool:
         """An admitted sensor stays so, since it asks again if its first blocks are lost."""

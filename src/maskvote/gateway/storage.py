@@ -14,7 +14,7 @@ from maskvote.training.cohort import Cohort
 
 CLUSTER_TABLE, ROUND_TABLE, ASSIGNMENT_TABLE = "cluster", "round_update", "assignment"
 RELEASE_TABLE, LEVELS_TABLE, VOTE_TABLE = "release", "levels", "vote_batches"
-PEER_DUTY_CYCLE_TABLE = "peer_duty_cycle"
+PEER_DUTY_CYCLE_TABLE, SESSION_TABLE = "peer_duty_cycle", "sensor_sessions"
 RECENT_TABLE, PENDING_TABLE, ABSTENTION_TABLE = "recent_uncounted", "pending_uncounted", "abstentions"
 
 RowT = TypeVar("RowT")
@@ -66,6 +66,7 @@ _MIGRATIONS: dict[str, list[RowMigration]] = {
     PENDING_TABLE: [],
     ABSTENTION_TABLE: [],
     PEER_DUTY_CYCLE_TABLE: [],
+    SESSION_TABLE: [],
 }
 
 

@@ -5,6 +5,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_windows import BroadcastWindows
+from maskvote.gateway.challenge_priorities import ChallengePriorities
 from maskvote.gateway.district_set import DistrictSet
 from maskvote.gateway.duty_cycle import DutyCycleLimiter
 from maskvote.gateway.held_version import HeldVersion
@@ -58,6 +59,7 @@ class VoteIntake:
         if held.assignment is not None:
             self.duty_cycle.set_radio(held.assignment.parameters.radio or self._default_radio)
         self.admission = AdmissionControl(self.duty_cycle)
+        self.challenges = ChallengePriorities(host)
         self.broadcast_windows = BroadcastWindows(host, config, gateway_index)
         self._deadline_s = self._leader_change_s = host.duration_clock.get_time_s()
 
@@ -77,7 +79,8 @@ class VoteIntake:
             index: rounds for index, rounds in self._revoked_declarations.items() if self.is_revoked(index)
         }
         release_number = 0 if self.release is None else self.release.release.number
-        self.admission.observe_release(release_number, self.host.duration_clock.get_time_s())
+        now_s = self.host.duration_clock.get_time_s()
+        self.admission.observe_release(release_number, now_s, now_s if self.leader else self._leader_change_s)
         self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
         self._delete_last_votes()

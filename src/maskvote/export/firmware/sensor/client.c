@@ -163,7 +163,7 @@ size_t maskvote_build_datagram(maskvote_client *client)
     if (!session->is_open && !session->is_early) {
         const uint32_t sensor_index = session->config->sensor_index;
         uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES];
-        const bool has_tag = session->is_urgent && maskvote_compute_urgency_tag(session, tag);
+        const bool has_tag = (session->is_urgent || session->has_failed) && maskvote_compute_hello_tag(session, tag);
         if (has_tag)
             maskvote_write_option(&writer, MASKVOTE_OPTION_ETAG, MASKVOTE_SPAN(tag, sizeof tag));
         maskvote_write_option(&writer, MASKVOTE_OPTION_URI_PATH - (has_tag ? MASKVOTE_OPTION_ETAG : 0u),

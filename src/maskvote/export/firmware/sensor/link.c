@@ -197,6 +197,7 @@ maskvote_link_result maskvote_run_operation(maskvote_sensor *sensor, maskvote_op
     for (uint32_t attempt_count = 1;; attempt_count++) {
         const bool is_attempted = has_reply || !is_probe || attempt_count == 1;
         maskvote_set_datagram_limit(session, get_limit_bytes(sensor, slot));
+        session->has_failed = contact->failed_ms != 0;
         const size_t request_bytes = is_attempted ? send_request(sensor, &operation, attempts) : 0;
         if (!request_bytes && attempt_count == 1) {
             result = MASKVOTE_LINK_OVER_BUDGET;

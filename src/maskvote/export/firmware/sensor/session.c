@@ -78,12 +78,14 @@ static bool derive_pair_key(const maskvote_session *session, uint32_t generation
     return maskvote_expand_key(session->config->secret, MASKVOTE_WRITTEN(writer), key, MASKVOTE_KEY_SIZE_BYTES);
 }
 
-bool maskvote_compute_urgency_tag(const maskvote_session *session, uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES])
+bool maskvote_compute_hello_tag(const maskvote_session *session, uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES])
 {
+    const maskvote_span label =
+        session->is_urgent ? MASKVOTE_TEXT("maskvote urgent hello 1") : MASKVOTE_TEXT("maskvote retry hello 1");
     uint8_t key[MASKVOTE_KEY_SIZE_BYTES];
     return derive_pair_key(session, session->generation, key) &&
-           maskvote_compute_mac(MASKVOTE_SPAN(key, sizeof key), MASKVOTE_TEXT(""),
-                                MASKVOTE_TEXT("maskvote urgent hello 1"), tag, MASKVOTE_URGENCY_TAG_SIZE_BYTES);
+           maskvote_compute_mac(MASKVOTE_SPAN(key, sizeof key), MASKVOTE_TEXT(""), label, tag,
+                                MASKVOTE_URGENCY_TAG_SIZE_BYTES);
 }
 
 static bool derive_keys(maskvote_session *session)

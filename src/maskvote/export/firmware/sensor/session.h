@@ -21,6 +21,7 @@ typedef struct {
     bool is_open;
     bool is_early;  /* It is not open, and its keys lack the gateway's nonce. They protect only requests. */
     bool is_urgent; /* Its hello then asks for priority. */
+    bool has_failed; /* The gateway has not answered, so a hello shows that it is no part of a flood. */
     /* The other fields are private to session.c and client.c. */
     bool is_confirmed, is_specification_accepted, is_reply_limit_accepted;
     uint32_t challenge_generation, sequence_number, pending_count, max_datagram_bytes, upload_limit_bytes;
@@ -35,8 +36,8 @@ void maskvote_end_session(maskvote_session *session);
 /* A change ends the session, whose keys depend on the limit. */
 void maskvote_set_datagram_limit(maskvote_session *session, uint32_t max_datagram_bytes);
 
-/* See maskvote.protocol.urgent_hello. */
-bool maskvote_compute_urgency_tag(const maskvote_session *session, uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES]);
+/* See maskvote.protocol.urgent_hello. It is the urgency tag if `is_urgent`, and else the retry tag. */
+bool maskvote_compute_hello_tag(const maskvote_session *session, uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES]);
 
 /* Return false, and keep the session, if `challenge` is malformed or of an old generation. */
 bool maskvote_open_session(maskvote_session *session, maskvote_span challenge);
