@@ -25,6 +25,12 @@ These were written before the run. Only separate machines can lose power, and bo
 1. With a district of thousands of sensors, power losses, and a restore after the loss of all cloud disks, does the record now keep every promise under the stricter checker?
 2. Do alarms and labels still wait behind the backlog that the largest district's gateways send again after the restore?
 
+These were added after the first run, and before the next ones:
+
+3. Under the same power losses, does the fix of the adopted release remove the failures that were ascribed to it?
+4. Where do alarms and labels wait during the replay after the restore?
+5. After the last fixes, does the record keep every promise?
+
 ## Release 0.5: results
 
 One run of `e647e7e5`, seed 4001, had the machines, fleet and round trip of [0.4's runs](#power-loss-and-a-restore): 8,000 sensors in 42 districts of up to 2,616. In seven minutes the servers lost power 13 times,
