@@ -91,12 +91,17 @@ def select_staged_wakes(record, wakes):
     return wakes[wakes["time_s"] < [deployed_s.get(number, -np.inf) for number in wakes["version"].tolist()]]
 
 
+def find_arrival_s(logged, min_sequence):
+    """`logged` has a sensor's (time, sequence) pairs."""
+    return min((time_s for time_s, sequence in logged if sequence >= min_sequence), default=np.inf)
+
+
 def check_alarms_arrive_in_two_wakes(record):
     """A sensor's latest alarm event is in the cloud soon after its second answered wake.
 
     The count starts at the event, and again at a restore and at each fault of the sensor's gateways.
-    A provisional rule, within its limit, defers an alarm's end and thus the next start, but no first alarm.
-    So does a release that the sensor holds while it is only staged (field.md).
+    A provisional rule, within its limit, defers an alarm's end. So does a release that the sensor holds while
+    it is only staged (field.md). Neither defers a start once the preceding end is in the cloud.
     """
     logged_s, violations = defaultdict(list), []
     for _, event in record.list_events("cloud", "alarms_logged"):
@@ -113,13 +118,13 @@ def check_alarms_arrive_in_two_wakes(record):
         wakes_s = wakes["time_s"][wakes["sensor"] == sensor]
         staged_s = select_staged_wakes(record, wakes[wakes["sensor"] == sensor])["time_s"].tolist()
         for event in events:
-            times_s = [time_s for time_s, sequence in logged_s[sensor] if sequence >= event["sequence"]]
-            arrived_s = min(
-                (time_s for time_s in times_s if not lost_s <= time_s < restored_s), default=np.inf
-            )
-            is_restored = discarded and arrived_s >= lost_s
-            start_s = max(event["time_s"], restored_s) if is_restored else event["time_s"]
-            restarts_s = faults_s + (deferrals_s + staged_s) * (event["sequence"] > 1)
+            kept = [pair for pair in logged_s[sensor] if not lost_s <= pair[0] < restored_s]
+            arrived_s, start_s = find_arrival_s(kept, event["sequence"]), event["time_s"]
+            if discarded and arrived_s >= lost_s:
+                start_s, kept = max(start_s, restored_s), [pair for pair in kept if pair[0] >= restored_s]
+            last_end_sequence = event["sequence"] - event["state"]
+            ended_s = find_arrival_s(kept, last_end_sequence) if last_end_sequence else -np.inf
+            restarts_s = faults_s + [time_s for time_s in deferrals_s + staged_s if time_s < ended_s]
             bounds_s = sorted(time_s for time_s in (start_s, *restarts_s, np.inf) if time_s >= start_s)
             for first_s, stop_s in pairwise(bounds_s):
                 due_s = wakes_s[wakes_s > first_s][MAX_ALARM_WAKE_COUNT - 1 :] + delays_s[sensor]

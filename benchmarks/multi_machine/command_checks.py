@@ -32,25 +32,36 @@ def check_commands_commit_once(record):
     return violations
 
 
-def check_commands_take_effect(record):
-    """A change to the sensors takes effect with the next version, which may be the command's own.
+def find_rollback_levels(record, index):
+    """Return the levels that the rollback in entry `index` must publish, or None if it must be refused.
 
-    Of a version that a restore has discarded, only the release remains, which delivery_checks compares.
+    Of a version that a restore has discarded, only an adopted release remains. Training continues from its
+    voted levels, and from the other levels of version 0.
     """
-    violations, versions, discarded = [], record.get_version_entries(), record.discarded_indexes
-    lost_numbers = {
-        record.entries[index].version.number for index in discarded if record.entries[index].version
-    }
+    number, discarded = record.entries[index].command.arguments["version"], record.discarded_indexes
+    earlier = record.entries[:index]
+    if index > discarded.stop:
+        earlier = earlier[: discarded.start] + earlier[discarded.stop :]
+    for entry in earlier:
+        if entry.version is not None and entry.version.number == number:
+            return entry.version.publication.levels
+    for release in (entry.release for entry in earlier if entry.release is not None):
+        if release.number == number:
+            levels = np.frombuffer(record.entries[0].version.publication.levels, np.uint8).copy()
+            voted = record.voted_indexes
+            levels[voted] = np.frombuffer(release.publication.levels, np.uint8)[voted]
+            return levels.tobytes()
+    return None
+
+
+def check_commands_take_effect(record):
+    """A change to the sensors takes effect with the next version, which may be the command's own."""
+    violations = []
     for index, (previous, entry) in enumerate(zip(record.states, record.entries[1:], strict=False), 1):
         if entry.command is not None and entry.command.action == "rollback":
-            target = versions[entry.command.arguments["version"]].version
-            is_adopted = (
-                index > discarded.stop and target.number in lost_numbers and entry.release is not None
-            )
-            if entry.version is None or not (
-                is_adopted or entry.version.publication.levels == target.publication.levels
-            ):
-                violations.append(f"the rollback to version {target.number} published another mask")
+            number, levels = entry.command.arguments["version"], find_rollback_levels(record, index)
+            if entry.version is None or entry.version.publication.levels != levels:
+                violations.append(f"the rollback to version {number} published another mask")
         if entry.round is not None and previous.is_paused:
             violations.append(f"round {entry.version_number} was committed during a pause")
         if previous.revoked and np.isin(list_counted_sensors(entry), list(previous.revoked)).any():

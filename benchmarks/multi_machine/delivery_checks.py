@@ -1,5 +1,6 @@
 """Checks of P10 and of the labels: both reach the sensors, unchanged and in time."""
 
+import math
 from collections import defaultdict
 from itertools import pairwise
 
@@ -14,7 +15,8 @@ SLEEP_ROUNDING_FACTOR = 1.01
 # A gateway without a leader serves until its sessions time out (10 s) and its deadline has passed.
 LINK_TIMEOUT_S, MAX_STALE_PERIODS = 10, 2
 MAX_WITHHOLDING_PERIODS = 8  # by a lying gateway
-MAX_SAMPLE_SHARE = 0.6  # A stage takes half of each stratum, and a label import can add sensors to it.
+# The table of stages in operations.md: (share of the fleet, its maximum, labelled sensors in addition)
+STAGE_SIZES, MIN_STAGE_SENSOR_COUNT = ((0.05, 2000, 800), (0.25, 10_000, 4000)), 200
 MAX_WAKE_S = 2.0  # from its start to its fetch, with retries
 
 
@@ -69,20 +71,37 @@ def check_releases_follow_commands(record):
     return violations
 
 
+def compute_max_sample_size(sensor_count, stage_index):
+    share, max_count, labelled_count = STAGE_SIZES[stage_index]
+    uniform_count = min(max(math.ceil(share * sensor_count), MIN_STAGE_SENSOR_COUNT), max_count)
+    return min(uniform_count + labelled_count, math.ceil(sensor_count / 2))
+
+
+def list_oversized_stages(record, index):
+    """Return the violations of the release that entry `index` staged. It omits the sensors then revoked."""
+    number, state = record.entries[index].staged_release.number, record.states[index]
+    rows, widened_s, deployed_s = record.tables["contacts"], np.inf, np.inf
+    for entry, time_s in zip(record.entries[index:], record.list_commit_times_s()[index:], strict=True):
+        verdict = entry.stage_verdict
+        if verdict is not None and (verdict.release_number, verdict.decision) == (number, "widen"):
+            widened_s = min(widened_s, time_s)
+        if entry.release is not None and entry.release.number == number:
+            deployed_s = min(deployed_s, time_s)
+    rows, violations = rows[(rows["version"] == number) & ~np.isin(rows["sensor"], list(state.revoked))], []
+    for stage_index, end_s in enumerate([min(widened_s, deployed_s), deployed_s]):
+        count = len(np.unique(rows["sensor"][rows["time_s"] < end_s - MAX_WAKE_S]))
+        if count > compute_max_sample_size(len(state.sensor_districts), stage_index):
+            violations.append(f"{count} sensors got release {number} by the end of stage {stage_index + 1}")
+    return violations
+
+
 def check_stages_follow_verdicts(record):
     """Only a sample of the fleet gets a release before its deployment. A verdict deploys the right mask."""
-    rows, staged, deployed, violations = record.tables["contacts"], {}, None, []
-    times_s = record.list_commit_times_s()
-    deployed_s = {
-        e.release.number: time_s for e, time_s in zip(record.entries, times_s, strict=True) if e.release
-    }
-    for entry in record.entries:
+    staged, deployed, violations = {}, None, []
+    for index, entry in enumerate(record.entries):
         if (release := entry.staged_release) is not None:
             staged[release.number] = release
-            is_early = rows["time_s"] < deployed_s.get(release.number, np.inf) - MAX_WAKE_S
-            count = len(np.unique(rows["sensor"][is_early & (rows["version"] == release.number)]))
-            if count > MAX_SAMPLE_SHARE * len(record.sensor_districts):
-                violations.append(f"{count} sensors got release {release.number} before its deployment")
+            violations += list_oversized_stages(record, index)
         if (verdict := entry.stage_verdict) is not None and verdict.decision in ("deploy", "stop"):
             expected = staged.get(verdict.release_number) if verdict.decision == "deploy" else deployed
             if not (entry.release and expected and entry.release.publication == expected.publication):

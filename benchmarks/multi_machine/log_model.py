@@ -57,6 +57,7 @@ class ModelState:
     alarm_statuses: dict = field(default_factory=dict)
     closure_outcomes: dict = field(default_factory=dict)
     teacher_number: int = 0
+    round_count: float = np.inf
 
 
 def parse_index(name):
@@ -129,7 +130,8 @@ def apply_command(state, action, arguments):
             state = replace(state, operators=state.operators - {arguments["name"]})
         case "configure":
             changes = {name: arguments[name] for name in SETTING_NAMES if arguments.get(name) is not None}
-            state = replace(state, settings=state.settings | changes)
+            round_count = arguments.get("rounds") or state.round_count
+            state = replace(state, settings=state.settings | changes, round_count=round_count)
         case "import_labels":
             labels, ranges = dict(state.labels), arguments["ranges"]
             for sensor, *row in zip(
@@ -165,7 +167,8 @@ def replay_log(record):
         event["command_id"]: event["command"] for _, event in record.list_events("operator", "command_sent")
     }
     topology = record.district_gateways, record.sensor_districts, record.sensor_districts
-    states, state = [], ModelState(frozenset(range(record.gateway_count)), record.cohort_size, *topology)
+    gateways, states = frozenset(range(record.gateway_count)), []
+    state = ModelState(gateways, record.cohort_size, *topology, round_count=record.round_count)
     for index, entry in enumerate(record.entries):
         if record.discarded_indexes and index == record.discarded_indexes.stop:
             state = restore_state(states[record.discarded_indexes.start - 1], state)

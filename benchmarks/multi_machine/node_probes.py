@@ -8,12 +8,25 @@ import numpy as np
 
 from benchmarks.multi_machine.log_model import FIELD_SENSOR_STRIDE
 from maskvote.cloud.field.alarm_events import Cause
+from maskvote.cloud.reports.records import Record
 from maskvote.gateway import coap_endpoint
 from maskvote.gateway.sensor_updates import UpdateCache
 
 
 def compute_roster_digest(sensors):
     return zlib.crc32(np.sort(np.fromiter(sensors, np.int64)).tobytes())
+
+
+def list_batch_numbers(sensor, row):
+    return [
+        (sensor, journal.journal_id.hex(), [stored.number for stored in journal.batches])
+        for journal in Record(row).list_journals()
+    ]
+
+
+def list_report_numbers(sensor, report):
+    numbers = range(report.first_number, report.first_number + len(report.batches))
+    return sensor, report.journal_id.hex(), list(numbers)
 
 
 class GatewayProbe:
@@ -66,9 +79,12 @@ class CloudProbe:
 
     def attach_node(self, node):
         self._node = node
-        rows = [row for sensor in self._list_field_sensors() for row in self._list_batch_numbers(sensor)]
+        read_row = node.reports.records.export_row  # It includes the deferred reports.
+        sensors = self._list_field_sensors()
+        rows = [row for sensor in sensors for row in list_batch_numbers(sensor, read_row(sensor))]
         self._events.append_event("batches_loaded", rows=rows)
         node.reports.records.add_listener(self._record_batches)
+        self._watch_deferred_reports(node.reports.records)
         node.field.deriver.history.table.add_listener(self._record_alarms)
 
     def record_final_state(self):
@@ -86,16 +102,24 @@ class CloudProbe:
     def _list_field_sensors(self):
         return range(0, self._node.state.fleet.sensor_count, FIELD_SENSOR_STRIDE)
 
-    def _list_batch_numbers(self, sensor):
-        return [
-            (sensor, journal.journal_id.hex(), [stored.number for stored in journal.batches])
-            for journal in self._node.reports.read_journals(sensor)
-        ]
+    def _watch_deferred_reports(self, records):
+        """In a backlog a node syncs and confirms a report before it merges that into the sensor's record."""
+        write_backlog = records._write_backlog
+
+        def write_recorded_backlog(sensor, reports):
+            write_backlog(sensor, reports)
+            if sensor % FIELD_SENSOR_STRIDE == 0:
+                decoded = (admitted.decode_report() for admitted in reports)
+                self._record_after_sync([list_report_numbers(sensor, report) for report in decoded])
+
+        records._write_backlog = write_recorded_backlog
 
     def _record_batches(self, sensor):
         if sensor % FIELD_SENSOR_STRIDE == 0:
-            rows = self._list_batch_numbers(sensor)
-            self._node.host.call_after_sync(partial(self._events.append_event, "batches_synced", rows=rows))
+            self._record_after_sync(list_batch_numbers(sensor, self._node.reports.records.get_row(sensor)))
+
+    def _record_after_sync(self, rows):
+        self._node.host.call_after_sync(partial(self._events.append_event, "batches_synced", rows=rows))
 
     def _list_alarm_events(self, sensor):
         """Return (sensor, sequence, state) of each event, without silence and undone revocations."""

@@ -1,5 +1,6 @@
 """Checks of P7: commits resume whenever the promises allow it, and no node exits with an exception."""
 
+import math
 import re
 
 import numpy as np
@@ -10,7 +11,10 @@ from benchmarks.multi_machine.run_record import estimate_clock_offset_s, has_ove
 MAX_STALL_PERIODS = 4
 MAX_INVITED_SLEEP_PERIODS = 2
 MAX_SAMPLE_GAP_S = 2.0
-EXPECTED_EXIT_STATUSES = (-9, 0, 4)  # killed, stopped, and a storage error
+KILLED_STATUS, STORAGE_ERROR_STATUS = -9, 4
+# Half of the smallest change that made sensors miss 20% of the invitations (journal/cohorts.md). The checker
+# cannot compute the missed share itself, because the order of the invitations is secret.
+MIN_CHANGED_SHARE = 0.01
 TURNOUT_PATTERN = re.compile(r"\d+ of (\d+) invited sensors answered in round (\d+)")
 
 
@@ -18,10 +22,10 @@ def list_planned_waits_s(record):
     """Return the (start, end) of each round that waits for sleeping sensors, as docs/operations.md allows.
 
     They sleep by the previous plan: at most its longest sleep, or two periods while it invites every sensor.
-    A rollback adds rounds, and so may wait if the schedule was to end within that sleep (cohorts.md).
-    If a command ends such a round, the next one waits again.
+    A command that adds rounds may wait if the schedule was to end within that sleep (cohorts.md).
+    If a command ends such a round, the next one has only the remainder of the wait.
     """
-    waits_s, wait_s, is_idle, step = [], 0.0, False, 0
+    waits_s, woken_s, is_idle, remaining_count = [], -np.inf, False, record.round_count
     period_s, cohort_size, sensor_count = record.period_s, record.cohort_size, len(record.sensor_districts)
     for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
         if entry.version is None:
@@ -29,43 +33,59 @@ def list_planned_waits_s(record):
         next_period_s = state.settings.get("round_period_s", record.period_s)
         is_faster = next_period_s < period_s or min(state.cohort_size, sensor_count) > cohort_size
         starts_schedule = is_idle or (entry.command is not None and entry.command.action == "retrain")
-        wait_s *= entry.round is None
-        is_near_end = (record.round_count - step) * period_s <= record.get_longest_sleep_s(period_s)
-        adds_rounds, step = entry.version.publication.step < step, entry.version.publication.step
+        if entry.round is not None:
+            woken_s = -np.inf
+        is_near_end = remaining_count * period_s <= record.get_longest_sleep_s(period_s)
+        next_count = state.round_count - entry.version.publication.step
+        adds_rounds = next_count > remaining_count - (entry.round is not None)
         if starts_schedule or (adds_rounds and is_near_end) or (is_faster and cohort_size < sensor_count):
-            wait_s = max(wait_s, record.get_longest_sleep_s(period_s))
+            woken_s = max(woken_s, time_s + record.get_longest_sleep_s(period_s))
         elif is_faster:
-            wait_s = max(wait_s, MAX_INVITED_SLEEP_PERIODS * period_s)
-        if wait_s:
+            woken_s = max(woken_s, time_s + MAX_INVITED_SLEEP_PERIODS * period_s)
+        if woken_s > time_s:
             deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
-            waits_s.append((time_s, min(deadline_s, time_s + wait_s + next_period_s)))
+            waits_s.append((time_s, min(deadline_s, woken_s + next_period_s)))
         period_s, cohort_size, is_idle = next_period_s, state.cohort_size, not entry.version.is_training
+        remaining_count = next_count
     return waits_s
+
+
+def measure_changed_share(previous, state):
+    """Return the share of the sensors with other labels, district or revocation, plus that of the cohort."""
+    count = min(len(previous.sensor_districts), len(state.sensor_districts))
+    sensors = {sensor for sensor, _ in previous.labels.items() ^ state.labels.items()}
+    sensors |= previous.revoked ^ state.revoked
+    sensors.update(np.flatnonzero(previous.sensor_districts[:count] != state.sensor_districts[:count]))
+    enrolled_count = abs(len(state.sensor_districts) - len(previous.sensor_districts))
+    return (len(sensors) + enrolled_count) / count + abs(state.cohort_size / previous.cohort_size - 1)
 
 
 def list_change_waits_s(record):
     """Return the (start, end) of each wait after a change in mid-schedule, as cohorts.md allows.
 
-    Only a version that adopts other labels, another fleet or another plan may start one, or a rollback that
+    Only a version that adopts other labels, another fleet or another plan may start one, if the changes since
+    the last wait and within a longest sleep of rounds reach MIN_CHANGED_SHARE. So may a rollback that
     restarts the review with a new teacher. A command does not restart it.
     """
-    waits_s, end_s, previous = [], -np.inf, record.states[0]
+    waits_s, end_s, previous, shares = [], -np.inf, record.states[0], [0.0]  # `shares` is by round.
     for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
         if entry.version is None:
             continue
         period_s, next_period_s = (
             item.settings.get("round_period_s", record.period_s) for item in (previous, state)
         )
-        names = ("revoked", "labels", "sensor_districts", "cohort_size")
-        is_changed = not all(np.array_equal(getattr(previous, name), getattr(state, name)) for name in names)
+        sleep_s, share = record.get_longest_sleep_s(period_s), measure_changed_share(previous, state)
+        shares = (shares + [0.0] * (entry.round is not None))[-math.ceil(sleep_s / period_s) - 1 :]
+        shares[-1] += share
+        is_changed = share > 0 and sum(shares) >= MIN_CHANGED_SHARE
         is_changed |= bool(entry.teacher and entry.command and entry.command.action == "rollback")
         if entry.round is not None or time_s >= end_s:
             may_wait = is_changed and previous.cohort_size < len(record.sensor_districts)
-            end_s = time_s + may_wait * (record.get_longest_sleep_s(period_s) + next_period_s)
+            end_s = time_s + may_wait * (sleep_s + next_period_s)
         deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
         end_s = end_s if deadline_s > time_s + 2 * next_period_s else time_s
         waits_s.append((time_s, min(end_s, deadline_s)))
-        previous = state
+        previous, shares = state, [0.0] if end_s > time_s else shares
     return waits_s
 
 
@@ -152,9 +172,30 @@ def check_progress(record):
     return violations if any(entry.round for entry in record.entries) else ["no round was committed"]
 
 
+def has_storage_fault(record, name, time_s):
+    """Whether the node's disk has been damaged by `time_s`, or was full since the node's latest start."""
+    starts_s = [event["time_s"] for event in record.events[name] if event["kind"] == "process_started"]
+    start_s = max((start_s for start_s in starts_s if start_s < time_s), default=-np.inf)
+    has_fault = False
+    for _, fault in record.list_events("supervisor", "fault"):
+        if fault["node"] == name and fault["time_s"] < time_s:
+            if fault["action"] == "damage_disk":
+                return True
+            if fault["action"] == "full_disk_started":
+                has_fault = True
+            elif fault["action"] == "full_disk_ended":
+                has_fault = fault["time_s"] > start_s - MAX_SAMPLE_GAP_S
+    return has_fault
+
+
 def check_no_node_crashed(record):
+    """Before the end of the run, a node exits only if it is killed, or cannot use its disk."""
     return [
         f"{event['node']} exited with status {event['status']} at {event['time_s']:.1f}"
         for _, event in record.list_events("supervisor", "node_exited")
-        if event["status"] not in EXPECTED_EXIT_STATUSES
+        if event["status"] != KILLED_STATUS
+        and not (
+            event["status"] == STORAGE_ERROR_STATUS
+            and has_storage_fault(record, event["node"], event["time_s"])
+        )
     ]

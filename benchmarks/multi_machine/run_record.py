@@ -36,7 +36,8 @@ class RunRecord:
 
     `tables` has the sensors' rows, each sensor's in order. Row i of "acknowledgments" was recorded no later
     than `acknowledgment_times_s[i]`, and likewise for "outcomes". `district_gateways` is int[districts, 2];
-    it, `sensor_districts` and `gateway_count` are those of the start.
+    it, `sensor_districts`, `gateway_count` and `round_count` are those of the start. `voted_indexes` selects
+    the levels that rounds change.
     """
 
     period_s: float
@@ -54,6 +55,7 @@ class RunRecord:
     discarded_indexes: range = range(0)
     radio: RadioSettings = field(default_factory=RadioSettings)
     round_count: float = np.inf
+    voted_indexes: np.ndarray | slice = field(default_factory=lambda: slice(None))
 
     @cached_property
     def states(self):
@@ -270,4 +272,5 @@ def load_run_record(deployment, directory: Path):
         find_discarded_indexes(longest_log, entries),
         deployment.radio,
         deployment.enrollment.parameters.settings.round_count,
+        deployment.enrollment.parameters.settings.voted_indexes,
     )

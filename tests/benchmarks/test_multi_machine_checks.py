@@ -3,6 +3,7 @@
 import random
 from contextlib import closing
 from functools import partial
+from itertools import count, islice
 from types import SimpleNamespace
 
 import numpy as np
@@ -547,14 +548,14 @@ def test_counted_vote_may_be_unknown_once_its_round_is_compacted(retained_count)
     assert bool(list_failed_checks(record)) == (retained_count == 3)
 
 
-def append_command_version(record, action, is_training=True, clock_offset_s=0, **arguments):
-    """The command publishes a version at 21 s, whose deadline is far beyond any documented wait."""
+def append_command_version(record, action, is_training=True, clock_offset_s=0, time_s=21, **arguments):
+    """The command publishes a version at `time_s`, whose deadline is far beyond any documented wait."""
     index, number = len(record.entries), record.entries[-1].version_number + 1
     version = replace(VERSIONS[2], number=number, deadline_s=9000 + clock_offset_s, is_training=is_training)
     command = CommandRecord(f"command-{index}", "admin", action, arguments)
-    record.entries.append(create_entry(21 + clock_offset_s, number, version, command=command))
+    record.entries.append(create_entry(time_s + clock_offset_s, number, version, command=command))
     for name in ("cloud-0", "cloud-1"):
-        record.events[name].append(create_event("entry_accepted", 21, index=index, hash="ab"))
+        record.events[name].append(create_event("entry_accepted", time_s, index=index, hash="ab"))
 
 
 @pytest.mark.parametrize(
@@ -563,6 +564,7 @@ def append_command_version(record, action, is_training=True, clock_offset_s=0, *
         ([("retrain", {})], 5, 490),
         ([("retrain", {"clock_offset_s": -13 * 3600})], 5, 490),
         ([("retrain", {}), ("rollback", {})], 5, 490),
+        ([("retrain", {}), ("rollback", {"time_s": 300})], 5, 490),
         ([("restore", {})], 5, 0),
         ([("rollback", {"is_training": False}), ("restore", {})], 5, 490),
         ([("configure", {"round_period_s": 20})], 4, 0),
@@ -609,6 +611,53 @@ def test_rollback_may_wait_if_it_adds_rounds_within_a_longest_sleep_of_the_end(r
     set_entry(5, version=replace(record.entries[5].version, publication=VERSIONS[step].publication))(record)
     record.events["cloud-0"] += STALL_EVENTS
     assert bool(progress_checks.check_progress(record)) == is_stall
+
+
+@pytest.mark.parametrize(
+    ("round_count", "configured_count", "is_stall"), [(1000, 49, False), (49, 1000, True)]
+)
+def test_end_of_the_schedule_follows_the_configured_round_count(round_count, configured_count, is_stall):
+    """The round after `configure` commits at once, and the rollback then adds one round."""
+    record = create_record()
+    record.round_count = round_count
+    set_command("configure", rounds=configured_count)(record)
+    append_command_version(record, "rollback")
+    set_entry(5, version=replace(record.entries[5].version, publication=VERSIONS[1].publication))(record)
+    record.events["cloud-0"] += STALL_EVENTS
+    assert any(start_s == 21 for start_s, _ in progress_checks.list_planned_waits_s(record)) != is_stall
+
+
+@pytest.mark.parametrize(("revoked_counts", "is_stall"), [([5], True), ([10], False), ([5, 5], False)])
+def test_only_changes_to_enough_sensors_may_start_a_wait(revoked_counts, is_stall):
+    record, sensors = create_record(), count()
+    record.sensor_districts = np.arange(1000) % 5
+    for revoked_count in revoked_counts:
+        names = [f"sensor-{sensor}" for sensor in islice(sensors, revoked_count)]
+        append_command_version(record, "revoke_sensors", sensors=names)
+    record.events["cloud-0"] += STALL_EVENTS
+    assert bool(progress_checks.check_progress(record)) == is_stall
+
+
+@pytest.mark.parametrize(
+    ("status", "faults", "is_valid"),
+    [
+        (0, [], False),
+        (4, [], False),
+        (4, [(40, "cloud-0", "damage_disk")], True),
+        (4, [(40, "cloud-1", "damage_disk")], False),
+        (4, [(10, "cloud-0", "full_disk_started")], True),
+        (4, [(10, "cloud-0", "full_disk_started"), (49, "cloud-0", "full_disk_ended")], True),
+        (4, [(10, "cloud-0", "full_disk_started"), (20, "cloud-0", "full_disk_ended")], False),
+    ],
+)
+def test_node_may_exit_only_after_a_fault_of_its_own_disk(status, faults, is_valid):
+    record = create_record()
+    record.events["cloud-0"].append(create_event("process_started", 30))
+    record.events["supervisor"] += [
+        *(create_event("fault", time_s, node=node, action=action) for time_s, node, action in faults),
+        create_event("node_exited", 50, node="cloud-0", status=status),
+    ]
+    assert bool(progress_checks.check_no_node_crashed(record)) != is_valid
 
 
 @pytest.mark.parametrize(("first_datagram_s", "is_stall"), [(25, True), (30, False)])

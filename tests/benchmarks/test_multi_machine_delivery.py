@@ -1,8 +1,10 @@
 """The independent checker on reports, broadcasts, review rounds, deltas, closures, P12 and P13."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.multi_machine.delivery_checks import check_stages_follow_verdicts
 from benchmarks.multi_machine.node_probes import compute_roster_digest
 from benchmarks.multi_machine.review_checks import compute_specified_teacher_hash
 from maskvote.protocol.entries import CommandRecord
@@ -135,6 +137,17 @@ def delay_alarm_end(time_s):
         add_events("sensors-0", create_event("alarm_changed", 70, sensor_index=0, sequence=2, state=0)),
         add_rows("contacts", *((0, wake_s, 2) for wake_s in range(100, time_s, 100))),
         add_events("cloud-2", create_event("alarms_logged", time_s, rows=[[0, 2]])),
+    )
+
+
+def delay_second_alarm(ended_s):
+    """Sensor 0's leak returns at 80 s, which the cloud has at 900 s. It has the end at `ended_s`."""
+    return combine_mutations(
+        delay_alarm_end(ended_s),
+        add_events("sensors-0", create_event("alarm_changed", 80, sensor_index=0, sequence=3, state=1)),
+        add_rows("contacts", *((0, wake_s, 2) for wake_s in range(ended_s, 900, 100))),
+        add_events("cloud-2", create_event("alarms_logged", 900, rows=[[0, 3]])),
+        lambda record: record.tables["contacts"].sort(order="time_s"),
     )
 
 
@@ -272,6 +285,18 @@ EXCUSES = [
         hold_staged_release(0),
         hold_staged_release(1),
     ),
+    (
+        "check_alarms_arrive_in_two_wakes",
+        hold_staged_release(0),
+        delay_second_alarm(900),
+        delay_second_alarm(200),
+    ),
+    (
+        "check_alarms_arrive_in_two_wakes",
+        defer_alarms(20, 900),
+        delay_second_alarm(900),
+        delay_second_alarm(200),
+    ),
     ("check_deferrals_end", combine_mutations(), defer_alarms(20, 991), defer_alarms(20, 992)),
     (
         "check_deferrals_end",
@@ -387,6 +412,29 @@ def test_restore_keeps_a_revocation_that_followed_the_backup(revoked):
     base.append_restore(record)
     record.events["operator"].append(base.create_read("sensors", revoked) | {"start_s": 31, "time_s": 32})
     assert ("check_reads_are_current" in list_failed_checks(record)) != bool(revoked)
+
+
+@pytest.mark.parametrize(
+    ("sensor_count", "sample_size", "is_widened", "is_valid"),
+    [
+        (600, 300, False, True),
+        (600, 301, False, False),
+        (8000, 1200, False, True),
+        (8000, 1201, False, False),
+        (8000, 4000, True, True),
+        (8000, 4001, True, False),
+    ],
+)
+def test_stage_has_at_most_its_documented_sample(sensor_count, sample_size, is_widened, is_valid):
+    record = create_record()
+    record.sensor_districts = np.arange(sensor_count) % 5
+    record.entries.append(base.create_entry(30, 2, staged_release=STAGED))
+    if is_widened:
+        record.entries.append(base.create_entry(40, 2, stage_verdict=StageVerdict(3, "widen", "", None)))
+        for name in ("cloud-0", "cloud-1"):
+            record.events[name].append(create_event("entry_accepted", 40, index=6, hash="ab"))
+    add_rows("contacts", *((sensor, 70, 3) for sensor in range(sample_size)))(record)
+    assert bool(check_stages_follow_verdicts(record)) != is_valid
 
 
 def test_teacher_hash_follows_the_specification():

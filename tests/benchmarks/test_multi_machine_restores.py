@@ -1,5 +1,6 @@
 """The independent checker after restores: it accepts the documented releases, and excuses nothing else."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -100,15 +101,35 @@ def test_rollback_may_compute_only_a_discarded_release_again(target, is_adopted)
     assert bool(check_releases_follow_commands(record)) == ((target, is_adopted) != (3, False))
 
 
-@pytest.mark.parametrize("backup_index", [3, 4])
-def test_rollback_may_publish_another_version_only_if_a_restore_has_discarded_its_target(backup_index):
-    """Entry 4 has version 2, and the rollback publishes the mask of version 1."""
+@pytest.mark.parametrize(
+    ("backup_index", "is_adopted", "levels", "mask_index", "is_valid"),
+    [
+        (3, True, [2] * 4 + [0] * 4, 2, True),
+        (3, True, [2] * 8, 2, False),
+        (3, True, [1] * 4 + [0] * 4, 2, False),
+        (3, True, [2] * 4 + [0] * 4, 0, False),
+        (3, False, [2] * 4 + [0] * 4, 2, False),
+        (3, False, [2] * 8, 2, False),
+        (4, False, [2] * 8, 2, True),
+        (4, False, [2] * 4 + [0] * 4, 2, False),
+    ],
+)
+def test_rollback_to_a_discarded_version_needs_its_adopted_release_and_takes_its_voted_levels(
+    backup_index, is_adopted, levels, mask_index, is_valid
+):
+    """Entry 4 has version 2 and its release. Each level of version `n` is `n`."""
     record = create_record()
+    record.voted_indexes = np.arange(4)
     append_command(record, "resume")
     append_recovery(record, backup_index)
-    release = Release(RESTORED_NUMBER + 1, VERSIONS[2].publication)
+    if is_adopted:
+        append_release(record, 2, mask_index=2)
+    release = Release(RESTORED_NUMBER + 1, VERSIONS[mask_index].publication)
     append_command(record, "rollback", release.number, release, version=2)
-    assert bool(check_commands_take_effect(record)) == (backup_index == 4)
+    version = record.entries[-1].version
+    version = replace(version, publication=replace(version.publication, levels=bytes(levels)))
+    record.entries[-1] = replace(record.entries[-1], version=version)
+    assert bool(check_commands_take_effect(record) + check_releases_follow_commands(record)) != is_valid
 
 
 @pytest.mark.parametrize("number", [2, 3])
