@@ -47,7 +47,18 @@ It had 44 rounds, 10,689 acknowledged votes, 10,549 recorded receipts and 60,562
 | One receipt called three batches saved 1.5 s before a cloud node's recorded sync | Not established. Both gateways had them, and all cloud nodes got them. The probe may miss reports that a node has stored but not merged |
 
 So the answer to the first question is no. To the second: alarms waited for at most 30 s, where 0.4's runs missed 3,488 and 1,115 listings and their backlog lasted minutes. Logs, commands, reads, batches, alarm events and deferrals were kept.
-The run has not been repeated.
+
+### The second run
+
+`e04728f2` had the same machines, fleet and seed. The first run's script was not kept, so its times of the power losses and its options were reconstructed from its record. The checker had [become stricter](bugs/checker-exemptions.md#the-allowances-of-05).
+It had 63 rounds, 15,036 acknowledged votes, 14,154 recorded receipts, 206,218 due leak listings, two staged releases and 34 random faults of gateways, and took about 3.9 core-hours.
+
+**It failed 1 of the 47 checks:** ten wakes [lacked their labels](bugs/labels-late-after-restart.md) after all servers had lost power. The failures of the adopted release did not recur, but this restore discarded no release.
+No list lacked a leak either. That shows no improvement, since this backup was under 20 s old and the restore discarded 5 entries, where the first one's was over 200 s old.
+
+The first run's record answers the fourth question. Of its 216 missing listings, 181 were in one read 3 s after the restore, and 11 of the 30 s were a power loss. The largest district's last leaks then arrived 11 to 15 s after the restart.
+A replay has one upload of 32 reports per round trip, of which alarms get at most 16, in turns with labels. On the simulated clock, one gateway's 150 leaks with 10 reports each took up to 7.5 s at a round trip of 100 ms, and 12.5 s at 200 ms.
+At 260 ms the gateway treats its line as slow, and 16 of them had arrived after 20 s. The receipt that preceded its sync was probably [the probe's error](bugs/checker-exemptions.md#the-allowances-of-05).
 
 ## Release 0.4: questions
 

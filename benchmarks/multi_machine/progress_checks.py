@@ -23,9 +23,9 @@ def list_planned_waits_s(record):
 
     They sleep by the previous plan: at most its longest sleep, or two periods while it invites every sensor.
     A command that adds rounds may wait if the schedule was to end within that sleep (cohorts.md).
-    If a command ends such a round, the next one has only the remainder of the wait.
+    If a command ends such a round, the next one waits again (cohorts.md).
     """
-    waits_s, woken_s, is_idle, remaining_count = [], -np.inf, False, record.round_count
+    waits_s, wait_s, is_idle, remaining_count = [], 0.0, False, record.round_count
     period_s, cohort_size, sensor_count = record.period_s, record.cohort_size, len(record.sensor_districts)
     for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
         if entry.version is None:
@@ -33,18 +33,17 @@ def list_planned_waits_s(record):
         next_period_s = state.settings.get("round_period_s", record.period_s)
         is_faster = next_period_s < period_s or min(state.cohort_size, sensor_count) > cohort_size
         starts_schedule = is_idle or (entry.command is not None and entry.command.action == "retrain")
-        if entry.round is not None:
-            woken_s = -np.inf
+        wait_s *= entry.round is None
         is_near_end = remaining_count * period_s <= record.get_longest_sleep_s(period_s)
         next_count = state.round_count - entry.version.publication.step
         adds_rounds = next_count > remaining_count - (entry.round is not None)
         if starts_schedule or (adds_rounds and is_near_end) or (is_faster and cohort_size < sensor_count):
-            woken_s = max(woken_s, time_s + record.get_longest_sleep_s(period_s))
+            wait_s = max(wait_s, record.get_longest_sleep_s(period_s))
         elif is_faster:
-            woken_s = max(woken_s, time_s + MAX_INVITED_SLEEP_PERIODS * period_s)
-        if woken_s > time_s:
+            wait_s = max(wait_s, MAX_INVITED_SLEEP_PERIODS * period_s)
+        if wait_s:
             deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
-            waits_s.append((time_s, min(deadline_s, woken_s + next_period_s)))
+            waits_s.append((time_s, min(deadline_s, time_s + wait_s + next_period_s)))
         period_s, cohort_size, is_idle = next_period_s, state.cohort_size, not entry.version.is_training
         remaining_count = next_count
     return waits_s

@@ -564,7 +564,7 @@ def append_command_version(record, action, is_training=True, clock_offset_s=0, t
         ([("retrain", {})], 5, 490),
         ([("retrain", {"clock_offset_s": -13 * 3600})], 5, 490),
         ([("retrain", {}), ("rollback", {})], 5, 490),
-        ([("retrain", {}), ("rollback", {"time_s": 300})], 5, 490),
+        ([("retrain", {}), ("rollback", {"time_s": 300})], 5, 769),
         ([("restore", {})], 5, 0),
         ([("rollback", {"is_training": False}), ("restore", {})], 5, 490),
         ([("configure", {"round_period_s": 20})], 4, 0),
