@@ -12,6 +12,9 @@ from maskvote.file_format import FileFormat, Migration
 MAX_LOG_SIZE_BYTES = 2 * 2**30
 # Of the API's reply: the names of the first gateways whose replay is unfinished, separated by spaces
 UNREAD_GATEWAYS_HEADER, MAX_UNREAD_GATEWAY_COUNT = "Maskvote-Unread-Gateways", 100
+# A node's wait for reports, before it replies that they are pending. A read barrier of up to 5 s precedes it.
+REPORT_WAIT_S = 5.0
+REPLY_TIMEOUT_S = REPORT_WAIT_S + 7.0
 
 _encode = msgspec.msgpack.encode
 

@@ -7,7 +7,7 @@ from http.client import HTTPMessage
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
-from maskvote.cloud.api.backup import UNREAD_GATEWAYS_HEADER
+from maskvote.cloud.api.backup import REPLY_TIMEOUT_S, UNREAD_GATEWAYS_HEADER
 from maskvote.cloud.api.backup_reader import BackupReader
 from maskvote.cloud.api.client import ApiClient, Request
 from maskvote.consensus.backup import decode_snapshot
@@ -57,7 +57,14 @@ def _download_to_file(client: ApiClient, file: BinaryIO, path: Path) -> Download
             reader.add_data(piece)
 
     client.select_node()
-    client.send_request(Request("GET", "/v1/backup", read_reply=write_reply, read_headers=read_headers))
+    request = Request(
+        "GET",
+        "/v1/backup",
+        read_reply=write_reply,
+        read_headers=read_headers,
+        min_reply_timeout_s=REPLY_TIMEOUT_S,
+    )
+    client.send_request(request)
     backup = readers[0].finish_backup()
     verified = decode_snapshot(backup.log)
     lost = sorted(verified.snapshot.hashes.keys() - {entry.index for entry in verified.entries})

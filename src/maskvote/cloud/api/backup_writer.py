@@ -6,8 +6,14 @@ import math
 import msgspec
 from aiohttp import web
 
-from maskvote.cloud.api.backup import MAX_UNREAD_GATEWAY_COUNT, UNREAD_GATEWAYS_HEADER, Backup, encode_backup
-from maskvote.cloud.api.barrier import READ_BARRIER_TIMEOUT_S, ReportsPendingError
+from maskvote.cloud.api.backup import (
+    MAX_UNREAD_GATEWAY_COUNT,
+    REPORT_WAIT_S,
+    UNREAD_GATEWAYS_HEADER,
+    Backup,
+    encode_backup,
+)
+from maskvote.cloud.api.barrier import ReportsPendingError
 from maskvote.cloud.api.streaming import create_streamed_response, iterate_in_slices
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.reports.backup_pages import export_pages
@@ -44,7 +50,7 @@ class BackupWriter:
         catch_up, clock = self._node.reports.catch_up, self._node.host.clock
         is_retry = clock.get_time_s() < self._retry_deadline_s
         barrier = self._unfinished_barrier if is_retry else catch_up.start_barrier()
-        deadline_s = clock.get_time_s() + READ_BARRIER_TIMEOUT_S
+        deadline_s = clock.get_time_s() + REPORT_WAIT_S
         bucket_counts = set[int]()
         while not catch_up.is_barrier_passed(barrier):
             bucket_counts.add(catch_up.count_required_buckets())

@@ -67,7 +67,10 @@ class ExpiryRefusalError(UnreachableError):
 
 @dataclass(frozen=True)
 class Request:
-    """`read_reply` consumes the pieces of a successful reply, once per attempt. The result is then empty."""
+    """`read_reply` consumes the pieces of a successful reply, once per attempt. The result is then empty.
+
+    A connected node has at least `min_reply_timeout_s` for its reply, whatever the client's timeout.
+    """
 
     method: str
     path: str
@@ -75,6 +78,7 @@ class Request:
     body: bytes | None = None
     read_reply: Callable[[Iterator[bytes]], object] | None = None
     read_headers: Callable[[http.client.HTTPMessage], object] = lambda headers: None  # before `read_reply`
+    min_reply_timeout_s: float = 0.0
 
 
 class ApiClient:
@@ -246,7 +250,7 @@ class ApiClient:
                     f"according to {self.known_clouds.path}"
                 )
             error_type, self.node_identities[address] = UnavailableError, identity
-            connection.sock.settimeout(timeout_s)
+            connection.sock.settimeout(max(timeout_s, request.min_reply_timeout_s))
             connection.request(request.method, f"{request.path}?{query}", request.body, HEADERS)
             response = connection.getresponse()
             if request.read_reply is not None and response.status == http.HTTPStatus.OK:
