@@ -12,9 +12,12 @@ from maskvote.field.dating import ClipTimes
 from maskvote.field.labels import resolve_labels
 from maskvote.protocol.field_messages import MAX_TIME_S, LabelValue, Rows
 from maskvote.protocol.label_pages import MAX_PAGE_RUN_COUNT, Boundary, LabelPage
+from maskvote.protocol.reports import MAX_BATCH_NUMBER
 from maskvote.protocol.varints import encode_varints
 
 MAX_BOUNDARY_COUNT = 2**16  # Only a tampered sensor, whose batches all overlap, reaches this.
+# A sensor retains at most this many batches, and takes a page only if they include the checked one.
+MAX_LATER_BATCH_COUNT = 2**16
 
 
 class ResolvedLabels(NamedTuple):
@@ -41,6 +44,16 @@ def resolve_sensor_labels(rows: Rows) -> ResolvedLabels:
     return ranges
 
 
+def has_withdrawn_range(rows: Rows) -> bool:
+    """Return whether the latest of one sensor's `rows` is `unknown` at any time."""
+    if rows["value"].all():
+        return False
+    covering_rows = rows.copy()
+    covering_rows["value"] = LabelValue.LEAK
+    covered, labelled = resolve_sensor_labels(covering_rows), resolve_sensor_labels(rows)
+    return sum(covered.ends_s) - sum(covered.starts_s) > sum(labelled.ends_s) - sum(labelled.starts_s)
+
+
 def find_batch_labels(rows: Rows, batches: Sequence[DatedBatch]) -> list[int]:
     """Return the LabelValue that covers each batch's whole range. `rows` are those of its sensor."""
     starts_s, ends_s, values = resolve_sensor_labels(rows)
@@ -53,13 +66,13 @@ def find_batch_labels(rows: Rows, batches: Sequence[DatedBatch]) -> list[int]:
     ]
 
 
-def list_boundaries(rows: Rows, clip_times: dict[int, ClipTimes]) -> list[Boundary]:
-    """Return the start of the first batch, and each position at which the label changes.
+def list_boundaries(rows: Rows, clip_times: dict[int, ClipTimes], first_number: int) -> list[Boundary]:
+    """Return the start of the batch `first_number`, and each position at which the label changes.
 
     A clip has a label if one range covers all of its possible times. `clip_times` is by batch number.
     """
     starts_s, ends_s, values = resolve_sensor_labels(rows)
-    changes = {(min(clip_times), 0): 0}
+    changes = {(first_number, 0): 0}
     for number, (earliest_s, latest_s, span_s) in sorted(clip_times.items()):
         for index in range(bisect_right(ends_s, earliest_s), bisect_right(starts_s, earliest_s + span_s)):
             first_s, stop_s = max(0, starts_s[index] - earliest_s), ends_s[index] - (latest_s - span_s)
@@ -70,22 +83,35 @@ def list_boundaries(rows: Rows, clip_times: dict[int, ClipTimes]) -> list[Bounda
     return [Boundary(*next(positions), LabelValue(value)) for value, positions in runs]
 
 
-def build_label_pages(journal: DatedJournal, rows: Rows) -> list[LabelPage]:
+def build_label_pages(journal: DatedJournal, rows: Rows, is_log_restored: bool = False) -> list[LabelPage]:
     """Return unsigned pages for all batches of `journal`.
 
     A cursor hashes where the labels change, so a new batch without a label makes no sensor fetch them again.
+
+    Invariant: once a restore or a withdrawal may have removed a label, a sensor with the last cursor holds
+    only these pages' labels. An earlier leader may have labelled batches that `journal` lacks, and their
+    arrival would change no cursor. So the pages then cover all batches, but none before a full archive.
     """
     if not journal.batches:
         return []
     clip_times = {stored.number: date.clip_times for stored, date in journal.batches} | journal.archive
-    boundaries, checked_number = list_boundaries(rows, clip_times), journal.batches[-1][0].number
+    first_number, stop_number = min(clip_times), max(clip_times) + 1
     pages, digest = [], hashlib.sha256(journal.journal_id)
+    is_archive_full = len(journal.archive) >= MAX_ARCHIVED_COUNT
+    if is_log_restored or has_withdrawn_range(rows):
+        first_number = first_number if is_archive_full else 0
+        stop_number = min(stop_number + MAX_LATER_BATCH_COUNT, MAX_BATCH_NUMBER)
+        digest.update(b"all batches")
+    boundaries, checked_number = (
+        list_boundaries(rows, clip_times, first_number),
+        journal.batches[-1][0].number,
+    )
     # The first run's start moves back when earlier batches arrive late, and forward if the archive is full.
-    if boundaries[0].value and boundaries[0].number and len(journal.archive) < MAX_ARCHIVED_COUNT:
+    if boundaries[0].value and boundaries[0].number and not is_archive_full:
         digest.update(encode_varints(boundaries[0].number))
     # An unlabelled last run is not hashed.
-    starts = boundaries[: -1 if boundaries[-1].number > max(clip_times) else None]
-    stops = [*starts[1:], Boundary(max(clip_times) + 1, 0)]
+    starts = boundaries[: -1 if boundaries[-1].number >= stop_number else None]
+    stops = [*starts[1:], Boundary(stop_number, 0)]
     for index in range(0, len(starts), MAX_PAGE_RUN_COUNT):
         runs = slice(index, index + MAX_PAGE_RUN_COUNT)
         for start, stop in zip(starts[runs], stops[runs], strict=True):

@@ -31,6 +31,7 @@ class AnalysisInputs(msgspec.Struct, frozen=True, gc=False):
     label_rows: bytes
     closure_rows: bytes
     has_pages: bool
+    is_log_restored: bool
     time_zone: str
     training_entry: int
     training_end_s: float
@@ -76,7 +77,9 @@ def analyze_record(inputs: AnalysisInputs, now_s: int) -> Analysis:
     pages, labelled = None, []
     if journals:
         journal = journals[-1]
-        built = batch_labels.build_label_pages(journal, rows) if inputs.has_pages else []
+        built = (
+            batch_labels.build_label_pages(journal, rows, inputs.is_log_restored) if inputs.has_pages else []
+        )
         checksum = compute_batch_checksum(journal.batches[-1][0].batch) if built else b""
         pages = UnsignedPages(journal.journal_id, checksum, built)
     if len(rows) or any(stored.batch.revision for stored in batches):
