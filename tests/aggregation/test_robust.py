@@ -87,6 +87,15 @@ def test_weak_persistent_push_loses_more_weight_while_districts_are_silent(
     assert honest_trust > 0.8
 
 
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="the processor's rounding decides when it leaves the floor"
+)
+def test_weak_persistent_push_stays_at_the_floor_for_10_rounds():
+    attacker_trust, honest_trust = measure_weak_push_trust(6, 10)
+    assert attacker_trust == pytest.approx(0.6**4, abs=0.01)
+    assert honest_trust > 0.8
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it leaves the floor after 8 to 14 rounds")
 def test_weak_persistent_push_stays_at_the_floor_while_districts_are_silent():
     for round_count in (10, 20):

@@ -105,12 +105,12 @@ def test_records_have_room_for_a_tenth_of_the_fleet_as_suspects(monkeypatch):
     assert fleet.list_suspects().sensor_suspect_count == 50
 
 
-def test_district_whose_few_leak_holders_drift_stays_uncovered_until_the_next_schedule():
-    """They are 4 of its 40 sensors. Later rounds have no leak stratum, as review rounds have none."""
+def check_leak_holder_drift(round_count):
+    """They are 4 of a district's 40 sensors. Later rounds have no leak stratum, like review rounds."""
     fleet = SyntheticFleet([40] * 8)
     fleet.signal, direction = 0, fleet.draw_direction()
     fleet.strata[np.arange(320) % 40 < 4] = LEAK_STRATUM
-    for _ in range(10):  # The drift needs 4 to 8 rounds, depending on version 0.
+    for _ in range(round_count):
         expected = fleet.draw_expected_votes()
         expected[80:84] += 0.2 * direction
         fleet.run_round(expected)
@@ -123,3 +123,16 @@ def test_district_whose_few_leak_holders_drift_stays_uncovered_until_the_next_sc
     fleet.state = restart_schedule(fleet.settings, fleet.state, fleet.state.publication)
     fleet.run_round(fleet.draw_expected_votes())
     assert fleet.list_suspects().uncovered_districts == []
+
+
+def test_district_whose_few_leak_holders_drift_stays_uncovered_until_the_next_schedule():
+    check_leak_holder_drift(10)
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=AssertionError,
+    reason="it takes 4 to 8 rounds, depending on the processor's rounding",
+)
+def test_district_whose_few_leak_holders_drift_is_listed_after_6_rounds():
+    check_leak_holder_drift(6)

@@ -91,8 +91,8 @@ def test_release_removes_most_of_a_backdoor_with_a_noise_trigger(fleet):
 
 @known_issue
 def test_backdoor_with_a_noise_trigger_hides_no_leaks(fleet):
-    """A single trigger can pass by chance, so the limit must hold for each of five."""
-    for trigger in ("smooth_wide", "comb", "ten_bands", "band_noise", "weak_ten_bands"):
+    """A single trigger can pass by chance, so the limit must hold for each of four."""
+    for trigger in ("comb", "ten_bands", "band_noise", "weak_ten_bands"):
         honest_recall, poisoned_recall = fleet.measure_backdoor(trigger, True, "recall")
         assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
 
@@ -109,6 +109,14 @@ def test_release_removes_most_of_a_backdoor_with_a_smooth_noise(fleet):
     """A guard against regressions. The processor's rounding decides whether it loses under 3 points, or 4."""
     honest_recall, poisoned_recall = fleet.measure_backdoor("smooth_wide", True, "recall")
     assert poisoned_recall >= honest_recall - 2 * MAX_LOSS_POINTS
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="it hides up to 4%, depending on the processor's rounding"
+)
+def test_backdoor_with_a_smooth_noise_hides_at_most_3_percent_of_the_triggered_leaks(fleet):
+    honest_recall, poisoned_recall = fleet.measure_backdoor("smooth_wide", True, "recall")
+    assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
 
 
 @known_issue
