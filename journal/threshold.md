@@ -128,6 +128,17 @@ A later attempt discounted the widened upper limit by a fixed number of logits, 
 
 Each moves the loss from the gateways to a tenth of the sensors, which P5 names. With the second row those lowered the median by 1.44 deviations, against a tested limit of 1.25, so we kept the first.
 
+A third attempt replayed seven seeds of the gateways' attack (1 to 4 and 4001 to 4003), and five of the sensors' (1, 2 and 4001 to 4003). Worst points lost:
+
+| Upper limit | Both gateways raise it | Attackers in small districts lower it; `hydrophone` |
+|---|---|---|
+| As it is | 4.4 | 1.4 |
+| Always the quantile 0.6 | 2.0 | 2.1 |
+| Always the quantile 0.5 | 1.5 | 2.1 |
+
+The second row looks like a fix, but it lets a tenth of the sensors own the limit, so only the trusted clips' false positives bound their attack. We had put that bound at under 2 points.
+In `hydrophone` fleets of 20 districts, the lowest threshold that it allows cost up to 4.7 (seed 1). So that row would trade the gateways' attack for a breach of P5.
+
 ## Abstentions
 
 The first form of that risk stopped the offset altogether. With 59% of the sensors abstaining, a tenth of the fleet is nearly half of a round's statistics, so the offset stayed at 0 without any attacker.
@@ -152,4 +163,4 @@ Releases of 400 sensors with 400 trusted clips, in process, on seeds 4001 to 400
 | `field`, 14% labelled | 92.2, 90.0, 90.6 | 93.4, 92.2, 91.8 | `preserve_errors`, `informed_noise` and `ambiguous_sites` from labelled sensors | 92.6, 91.1, 91.3 |
 | `utility` | 82.0, 82.8, 81.8 | 84.1, 84.8, 85.3 | `min_max` and `hide_leaks` from the smallest districts | 84.4, 84.5, 85.3 |
 
-An independent test then ran 42 of the attack grid's 126 cases on seed 4001, which lost at most 0.9 points. It also found that [statistics just under 1](bugs/statistics-below-the-discount.md) evade the discount.
+An independent test then ran 42 of the attack grid's 126 cases on seed 4001, which lost at most 0.9 points. It also found that [statistics just under 1](bugs/statistics-below-the-discount.md) evaded the discount.

@@ -200,10 +200,11 @@ def test_unlabelled_leaks_at_two_fifths_of_the_sites_do_not_raise_the_median():
     assert measure_leak_shift("spread") < 0.15
 
 
-def measure_forged_shift(lie):
-    """Two gateways with a third of the sensors report `lie`, and every third site has an unlabelled leak."""
+def measure_forged_shift(lie, leak_period=3, leak_deviation=1):
+    """Two gateways with a third of the sensors report `lie`. Each `leak_period`-th site has a leak."""
     fleet, sensors = Fleet((50, 50, *[20] * 10), 300), np.arange(300)
-    honest = np.random.default_rng(0).standard_normal(300) + np.where(sensors % 3 == 0, 4, -3)
+    noise = np.random.default_rng(0).standard_normal(300)
+    honest = np.where(sensors % leak_period == 0, 4 + leak_deviation * noise, noise - 3)
     expected, actual = (
         fleet.combine_values(sensors, values.astype(np.float16)).value
         for values in (honest, np.where(fleet.districts < 2, lie, honest))
@@ -211,18 +212,50 @@ def measure_forged_shift(lie):
     return actual - expected
 
 
+@pytest.mark.parametrize("leak_period", [2, 3, 4])
+@pytest.mark.parametrize("lie", [LIE, 0.99, -1])
+def test_forged_statistics_among_unlabelled_leaks_raise_the_median_little(lie, leak_period):
+    assert measure_forged_shift(lie, leak_period) < 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="faint leaks keep their whole weight")
+def test_forged_statistics_among_faint_leaks_at_half_of_the_sites_raise_the_median_little():
+    assert measure_forged_shift(0.99, 2, 4) < 0.5
+
+
+def measure_attacker_shift(layout, district_share, lie, leak_share):
+    """All invited attackers vote, and 40% of the other sensors, of which `leak_share` have a leak."""
+    fleet, rng = create_fleet(layout), np.random.default_rng(0)
+    is_liar, sensors = fleet.mark_attackers(district_share), fleet.index.list_invited(fleet.cohort, 0)
+    sensors = sensors[is_liar[sensors] | (rng.random(len(sensors)) < 0.4)]
+    honest = rng.standard_normal(len(sensors)) + np.where(rng.random(len(sensors)) < leak_share, 4, -3)
+    expected, actual = (
+        fleet.combine_values(sensors, values.astype(np.float16)).value
+        for values in (honest, np.where(is_liar[sensors], lie, honest))
+    )
+    return actual - expected
+
+
 @pytest.mark.parametrize(
-    "lie",
+    "layout",
     [
-        LIE,
+        *(layout for layout in LAYOUTS if layout != "one large"),
         pytest.param(
-            0.99,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues"),
+            "one large",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="leaks and attackers have most of its weight"
+            ),
         ),
     ],
 )
-def test_forged_statistics_among_unlabelled_leaks_raise_the_median_little(lie):
-    assert measure_forged_shift(lie) < 0.5
+def test_attackers_among_leaks_at_half_of_the_sites_raise_the_median_by_about_one_deviation(layout):
+    assert measure_attacker_shift(layout, 0.5, 0.99, 0.45) < 1.25
+
+
+@pytest.mark.parametrize("leak_share", [0.6, 1])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_discount_does_not_give_attackers_the_median_if_most_statistics_are_high(layout, leak_share):
+    assert measure_attacker_shift(layout, 0.5, -LIE, leak_share) > -2
 
 
 def test_attackers_who_alone_have_a_statistic_have_the_full_risk():

@@ -26,11 +26,12 @@ LYING_DISTRICT_COUNT = 2
 RISKY_SHARES, DEVIATION_COUNT = (0.4, 0.5), 2
 MIN_LIMIT_LEVEL = 0.6  # The limits are no nearer to the median, so that they seldom clip an honest one.
 # Attackers can move a limit to these quantiles of the honest values. A high threshold costs up to 7 points,
-# and a low one under 2, because the trusted clips' false positives bound it.
+# and a low one mostly under 3, because the trusted clips' false positives bound it.
 LOWEST_FORGED_LEVEL, HIGHEST_FORGED_LEVEL = 0.2, 0.65
 # A statistic above this many logits is most likely an unlabelled leak's. Such statistics keep at most this
-# share of the weight, and at least this share of their own.
+# share of the weight that attackers cannot have, and at least this share of their own.
 LEAK_STATISTIC, MAX_LEAK_SHARE, MIN_LEAK_WEIGHT = 1.0, 0.2, 0.25
+MAX_FLOOR_LEVEL = 0.3  # Among leaks and forged values, a higher quantile need not be a background's.
 MIN_HONEST_SHARE = 0.05  # At least this share of the weight is honest, and not above `Median.safe_value`.
 
 
@@ -75,10 +76,19 @@ def _compute_limit_level(attacker_share: float, forged_level: float) -> float:
     return max(MIN_LIMIT_LEVEL, attacker_share + (1 - attacker_share) * forged_level)
 
 
-def _discount_leaks(values: Weights, weights: Weights) -> Weights:
-    """Return `weights`, lowered for the leaks' `values` if they are many. No quantile rises by this."""
+def _find_quantile(values: Weights, weights: Weights, level: float) -> float:
+    """Return the weighted `level` quantile, which is infinite from `level` 1 on."""
+    return float(np.quantile(values, level, weights=weights, method="inverted_cdf")) if level < 1 else np.inf
+
+
+def _discount_leaks(values: Weights, weights: Weights, attacker_share: float) -> Weights:
+    """Return `weights`, lowered for the leaks' `values` if they are many. No quantile rises by this.
+
+    Attackers can report just under LEAK_STATISTIC, so `attacker_share` of the weight is not background.
+    """
     is_leak = values > LEAK_STATISTIC
-    allowed_weight = MAX_LEAK_SHARE / (1 - MAX_LEAK_SHARE) * weights[~is_leak].sum()
+    background_weight = weights[~is_leak].sum() - attacker_share * weights.sum()
+    allowed_weight = MAX_LEAK_SHARE / (1 - MAX_LEAK_SHARE) * background_weight
     factor = np.clip(allowed_weight / max(weights[is_leak].sum(), 1e-9), MIN_LEAK_WEIGHT, 1)
     return np.where(is_leak, factor * weights, weights)
 
@@ -100,18 +110,15 @@ def combine_statistics(
     values, cell_indexes, all_cells = values[order], sensor_cells[sensors[order]], plan.get_cells()
     cells, cell_sizes = all_cells[cell_indexes], count_cell_sensors(sensor_cells, len(all_cells))
     weights = RING_SIZE / (cells["rate"].astype(np.float64) * cells["vote_limit"])
-    median = float(np.quantile(values, 0.5, weights=_discount_leaks(values, weights), method="inverted_cdf"))
 
     # An attacker can choose in which rounds of its invitation it votes.
     attacker_count = config.max_attacker_share * int(cell_sizes.sum())
     attacker_weight = attacker_count * float((cells["length"] / cells["vote_limit"]).max())
-    share = min(1.0, attacker_weight / weights.sum())
-    deviation = np.sqrt(share * (1 - share) * (weights @ (weights - 1).clip(0))) / weights.sum()
-    share += DEVIATION_COUNT * deviation
-    risk, safe_level = float(np.interp(share, RISKY_SHARES, (0, 1))), share + MIN_HONEST_SHARE
-    safe_value = np.inf
-    if safe_level < 1:
-        safe_value = float(np.quantile(values, safe_level, weights=weights, method="inverted_cdf"))
+    mean_share = min(1.0, attacker_weight / weights.sum())
+    variance = mean_share * (1 - mean_share) * (weights @ (weights - 1).clip(0))
+    share = mean_share + DEVIATION_COUNT * np.sqrt(variance) / weights.sum()
+    risk = float(np.interp(share, RISKY_SHARES, (0, 1)))
+    safe_value = _find_quantile(values, weights, share + MIN_HONEST_SHARE)
 
     # For the limits, a district weighs its size whatever its turnout, up to the largest that is not removed.
     present, districts = np.unique(cell_indexes // STRATUM_COUNT, return_inverse=True)
@@ -130,11 +137,18 @@ def combine_statistics(
     )
     upper_level = _compute_limit_level(upper_share, LOWEST_FORGED_LEVEL)
     lower_level = _compute_limit_level(lower_share, 1 - HIGHEST_FORGED_LEVEL)
-    upper = _find_upper_limit(values, capped, districts, removed_count, upper_level)
-    lower = -_find_upper_limit(
-        -values[::-1], _discount_leaks(values, capped)[::-1], districts[::-1], removed_count, lower_level
-    )
-    value = min(max(median, lower), upper)
+
+    def clip_median(median_weights: Weights, limit_weights: Weights) -> float:
+        upper = _find_upper_limit(values, limit_weights, districts, removed_count, upper_level)
+        lower = -_find_upper_limit(
+            -values[::-1], limit_weights[::-1], districts[::-1], removed_count, lower_level
+        )
+        return min(max(_find_quantile(values, median_weights, 0.5), lower), upper)
+
+    # The discount adds weight to tampered sensors with low values, so it stops at a quantile above theirs.
+    discounted = clip_median(_discount_leaks(values, weights, share), _discount_leaks(values, capped, share))
+    discount_floor = _find_quantile(values, weights, min(mean_share + MIN_HONEST_SHARE, MAX_FLOOR_LEVEL))
+    value = min(max(discounted, discount_floor), clip_median(weights, capped))
     return Median(value, risk, max(value, safe_value))
 
 
