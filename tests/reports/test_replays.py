@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from maskvote.cli.status import _find_unready_nodes
+from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.reports import replays
 from maskvote.gateway import report_uploader
@@ -65,6 +66,30 @@ def test_the_status_shows_a_replay_until_it_ends(cluster):
     assert status.are_reports_current and "replay" not in status.reason
 
 
+def test_no_alarm_list_is_current_until_a_replay_ends(cluster):
+    reader, batch_counts = FieldReader(cluster.leader), set()
+    cluster.wait_until(
+        lambda: None if cluster.leader.reports.replays.list_replaying_gateways() else "none", 9
+    )
+    for step in range(400):
+        if step == 30:
+            restart_machines(cluster.gateways[0])
+        cluster.scheduler.run_for(0.1)
+        if reader.take_snapshot().is_current:
+            batch_counts.add(len(cluster.leader.reports.read_journals(0)[0].batches))
+    assert batch_counts == {BATCH_COUNT}
+
+
+def test_a_gateways_restart_leaves_the_alarm_list_current():
+    cluster = RestoredCluster()
+    cluster.scheduler.run_for(5)
+    reader = FieldReader(cluster.leader)
+    restart_machines(cluster.gateways[0])
+    for _ in range(50):
+        cluster.scheduler.run_for(0.1)
+        assert reader.take_snapshot().is_current
+
+
 def test_later_reports_do_not_extend_a_replay(cluster):
     cluster.scheduler.run_for(3)
     for number in range(200):
@@ -97,5 +122,5 @@ def test_a_replay_that_does_not_end_is_named_and_prevents_no_backup(cluster, mon
     else:
         monkeypatch.setattr(replays, "MAX_REPLAY_S", 5)
         restart_machines(cluster.clouds[0])
-    assert pass_barrier(cluster) == [0]
+    assert pass_barrier(cluster) == [0] and cluster.clouds[0].node.reports.is_answer_current
     assert len(cluster.list_numbers(0)) < BATCH_COUNT

@@ -51,7 +51,7 @@ class EventReader:
         radius_m, name = parse_group_radius_m(request), normalize_identifier(request.query.get("id", ""))
         await prepare_sensor_indexes(node.state)
         sensors = find_sensors(node.state, [name])
-        is_current = node.reports.is_current and not node.field.monitor.alarm_lag.has_sensors()
+        is_current = node.reports.is_answer_current and not node.field.monitor.alarm_lag.has_sensors()
         stream, sensor = await self._get_stream(), int(sensors[0])
         events = await asyncio.to_thread(stream.list_sensor_events, sensor, radius_m)
         votes = await queries.trace_votes(node.state, name, SHOWN_VOTE_COUNT)

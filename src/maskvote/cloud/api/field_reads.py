@@ -92,7 +92,7 @@ class FieldReader:
         return self._gauges
 
     def take_snapshot(self, is_current: bool = True) -> FieldSnapshot:
-        return self._node.field.take_snapshot(is_current and self._node.reports.is_current)
+        return self._node.field.take_snapshot(is_current and self._node.reports.is_answer_current)
 
     async def _wait_for_snapshot(self) -> FieldSnapshot:
         await self._wait_for_derivation()
@@ -140,4 +140,4 @@ class FieldReader:
         await authorize_request(self._node, request, "read-only", is_current)
         lag = self._node.field.monitor.alarm_lag
         await self._wait_for_commands(lag)
-        return is_current and self._node.reports.is_current and not lag.has_sensors()
+        return is_current and self._node.reports.is_answer_current and not lag.has_sensors()

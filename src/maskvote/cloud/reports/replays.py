@@ -73,6 +73,13 @@ class ReplayTracker:
         """Return the awaited gateways that have said so."""
         return [gateway for gateway in self.list_awaited_gateways() if self._replays[gateway].cursor]
 
+    def has_announced_replay(self) -> bool:
+        """Return whether an awaited gateway has said that it replays, in this session or an earlier one."""
+        cursors = (
+            self._replays[key].cursor or self._cursors.get(key) for key in self.list_awaited_gateways()
+        )
+        return any(cursor and cursor.is_replaying for cursor in cursors)
+
     def list_unanswered_gateways(self) -> list[int]:
         """Return the awaited gateways that have no stored upload in their session."""
         return [gateway for gateway in self.list_awaited_gateways() if not self._replays[gateway].cursor]

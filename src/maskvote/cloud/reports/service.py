@@ -83,8 +83,13 @@ class ReportService:
 
     @property
     def is_current(self) -> bool:
-        """Whether this node may also back up, act on alarms, and call an answer current."""
+        """Whether this node may also back up and act on alarms."""
         return self.catch_up.is_current
+
+    @property
+    def is_answer_current(self) -> bool:
+        """Whether this node is current, and awaits no replay that a gateway has announced."""
+        return self.is_current and not self.replays.has_announced_replay()
 
     @property
     def has_queued_uploads(self) -> bool:
