@@ -6,7 +6,8 @@
 An earlier run had 89 such wakes within 65 s of a restore. No label was lost, but a real sensor can sleep for 12 h, and votes with its old labels until then.
 
 **Cause.** A gateway keeps label pages only in memory, and a new leader derives and signs all of them again. The restarted gateways served for 6 s before they had every page.
-A restore adds a second cause, which was found by reading and fits the record: the leader signs a page that withdraws discarded labels only once a contact shows that the sensor holds them, so the wake that brings this contact cannot deliver it.
+A restore adds a second cause: the leader signs a page that withdraws discarded labels only once a contact shows that the sensor holds them, so the wake that brings this contact cannot deliver it.
+Six runs on one machine lost all cloud disks. One had two such wakes, 15 s after the restore, and another had six that came before the new leader's pages.
 
 **Wrong guess.** The first run's delay was ascribed to the gateways' replay of reports. The second run showed the same delay before any restore.
 
