@@ -12,7 +12,8 @@ from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.fetching import Fetcher
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
-from tests.sensor.radio_harness import CLOUD, LATENCY_S, MemoryStore, RadioNetwork, certify_release
+from maskvote.training.plan_radio import RadioSettings
+from tests.sensor.radio_harness import CLOUD, LATENCY_S, SETTINGS, MemoryStore, RadioNetwork, certify_release
 
 
 def test_a_release_outlasts_later_versions_and_a_reboot_and_is_downloaded_once():
@@ -224,3 +225,25 @@ def test_gateways_without_any_backhaul_deliver_their_release(dead_gateway, max_d
     for _ in range(3):
         network.run_wake(agent)
     assert agent.release == network.release
+
+
+@pytest.mark.parametrize(
+    "schedule_count",
+    [
+        3,
+        pytest.param(
+            4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+        ),
+    ],
+)
+def test_repeated_schedules_leave_a_budget_for_their_releases(schedule_count):
+    radio = RadioSettings(poll_interval_s=240, seconds_per_hour=8)
+    network = RadioNetwork(1, period_s=60, settings=replace(SETTINGS, round_count=4), radio=radio)
+    network.start_scheduler(agent := network.boot_sensor(seconds_per_hour=radio.seconds_per_hour))
+    for _ in range(schedule_count):
+        network.run_rounds(3)
+        network.run_rounds(1, is_training=False)
+        network.publish_release()
+        network.clock.advance_time(network.version.max_sleep_s)
+        assert agent.release == network.release
+        network.commit_round(is_training=True)
