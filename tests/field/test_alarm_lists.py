@@ -108,6 +108,42 @@ def test_a_contact_that_overtakes_the_clips_of_a_night_changes_no_alarm(letters,
     assert [cluster.list_history(cloud=index) for index in range(3)] == [expected] * 3
 
 
+def report_cut_backlog(cluster, letters, first_letter):
+    """The report ends after the first of the three clips of night -2."""
+    batches = [
+        create_batch(letter, get_time_s(day), clip_count=3)
+        for day, letter in enumerate(letters, -2 - len(letters))
+    ]
+    cluster.report_batches(0, [*batches, create_batch(first_letter, get_time_s(-2, 1))])
+    cluster.scheduler.run_for(20)
+
+
+@pytest.mark.parametrize(
+    ("letters", "first_letter", "later_letters", "has_alarm"),
+    [("LLLQ", "Q", "LLL", True), ("QQLL", "L", "QLL", False)],
+)
+def test_a_night_that_a_report_of_a_backlog_has_cut_counts_whole(
+    letters, first_letter, later_letters, has_alarm
+):
+    cluster = AlarmCluster()
+    report_cut_backlog(cluster, letters, first_letter)
+    batches = [
+        create_batch(letter, get_time_s(day, 3), clip_count=3 - (day == -2))
+        for day, letter in enumerate(later_letters, -2)
+    ]
+    cluster.report_batches(0, batches)
+    cluster.scheduler.run_for(20)
+    assert (cluster.list_alarms().leak_count, len(cluster.list_history())) == (has_alarm, has_alarm)
+
+
+def test_a_short_last_night_of_a_backlog_counts_after_two_hours():
+    cluster = AlarmCluster()
+    report_cut_backlog(cluster, "QQLL", "L")
+    cluster.set_time(0, 10.1)
+    cluster.scheduler.run_for(20)
+    assert cluster.list_alarms().leak_count == 1
+
+
 def test_a_backlog_of_quiet_sensors_delays_no_alarm(monkeypatch):
     cluster = AlarmCluster(3, 12)
     for sensor in range(12):

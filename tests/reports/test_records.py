@@ -13,7 +13,7 @@ from maskvote.cloud.reports import record_codec, record_tables, records
 from maskvote.cloud.reports.records import Record, merge_records
 from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.report_backhaul import MAX_TIME_S
-from maskvote.protocol.reports import Batch, BatchSource, HeldToken, Report, Stamp
+from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource, HeldToken, Report, Stamp
 from tests.reports.report_harness import create_report
 
 START_S = 1_800_000_000
@@ -129,6 +129,23 @@ def test_a_tampered_sensor_cannot_grow_its_record_without_limit():
     ).list_journals()
     assert len(journals) == records.MAX_JOURNAL_COUNT and journals[-1].journal_id == reports[-1].journal_id
     assert sum(len(journal.batches) for journal in journals) == records.MAX_BATCH_COUNT
+
+
+@pytest.mark.parametrize("source", [BatchSource.IMPORT, BatchSource.IMPORT_WITH_ALARMS])
+def test_a_large_import_displaces_no_recorded_batch(monkeypatch, source):
+    monkeypatch.setattr(records, "MAX_BATCH_COUNT", 32)
+    arrivals = [(create_report(0, 3), START_S, None)]
+    for number in range(3, 51, 8):
+        times_s = range(START_S - 10**7 + 1000 * number, START_S, 1000)[:8]
+        batches = tuple(
+            Batch(source, UNKNOWN_STAMP, UNKNOWN_STAMP, 1, time_s, time_s, 90) for time_s in times_s
+        )
+        arrivals.append((replace(create_report(number, 8), batches=batches), START_S + 60 * number, None))
+    parts = [encode_arrivals([arrival]) for arrival in arrivals]
+    for data in (encode_arrivals(arrivals), reduce(merge_records, parts), reduce(merge_records, parts[::-1])):
+        (journal,) = Record(data).list_journals(includes_archive=True)
+        assert [stored.number for stored in journal.batches] == [*range(3), *range(22, 51)]
+        assert journal.archive.keys() >= set(range(3, 22))
 
 
 def test_record_keeps_the_scores_of_the_lowest_and_the_three_highest_releases_in_any_order():

@@ -67,9 +67,9 @@ def list_alarm_events(snapshot: FieldSnapshot, order: NDArray[np.intp]) -> Itera
 
 
 def find_alarm_labels(
-    labels: Rows, sensors: NDArray[np.integer], starts_s: NDArray[np.integer], now_s: int
+    labels: Rows, sensors: NDArray[np.integer], starts_s: NDArray[np.integer], stops_s: NDArray[np.integer]
 ) -> NDArray[np.uint8]:
-    """Return the highest LabelValue of each of `sensors`, from the corresponding start to `now_s`.
+    """Return the highest LabelValue of each of `sensors`, from the corresponding start to its stop.
 
     A no-leak label after a repair thus does not hide that the crew has found a leak.
     """
@@ -77,9 +77,14 @@ def find_alarm_labels(
     np.minimum.at(cutoffs_s, sensors, starts_s.astype(np.uint32))
     labels = labels.compress(labels["end_s"] > cutoffs_s.min())  # It is far cheaper than the next test.
     rows = resolve_labels(labels[labels["end_s"] > cutoffs_s.take(labels["sensor"], mode="clip")])
-    rows, values = rows[rows["start_s"] <= now_s], np.zeros(len(sensors), np.uint8)
+    values, stop_keys = np.zeros(len(sensors), np.uint8), sensors.astype(np.int64) << 32 | stops_s
     for value in (LabelValue.NO_LEAK, LabelValue.LEAK):
-        ends_s, selected = np.zeros_like(cutoffs_s), rows[rows["value"] == value]
-        np.maximum.at(ends_s, selected["sensor"], selected["end_s"])
-        values[ends_s[sensors] > starts_s] = value
+        selected = rows[rows["value"] == value]
+        # Resolved rows do not overlap, so their starts and their ends have the same order.
+        start_keys, end_keys = (
+            np.sort(np.append(selected["sensor"].astype(np.int64) << 32 | selected[name], -1))
+            for name in ("start_s", "end_s")
+        )
+        last_end_keys = end_keys[start_keys.searchsorted(stop_keys, "right") - 1]
+        values[last_end_keys > (sensors.astype(np.int64) << 32 | starts_s)] = value
     return values

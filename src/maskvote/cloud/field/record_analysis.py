@@ -51,7 +51,7 @@ class Analysis(msgspec.Struct, frozen=True, gc=False):
 
     `gap_nights` precede batches that one gateway has withheld, and the other may still deliver.
     `expired_nights` are those that `nights` no longer has, and are listed only with `has_old_alarm`.
-    The first evaluated batch expires at the time in `expiries_s`, if any.
+    `expiries_s` has the times at which the first evaluated batch and the latest night's wait expire, if any.
     """
 
     nights: SensorNights
@@ -107,7 +107,8 @@ def analyze_record(inputs: AnalysisInputs, now_s: int) -> Analysis:
         gap_nights=_list_gap_nights(journals, now_s),
         pages=pages,
         evaluation=batch_labels.count_outcomes(labelled),
-        expiries_s=sorted(date.time_s + EVALUATION_WINDOW_S for (_, date), _ in labelled)[:1],
+        expiries_s=sorted(date.time_s + EVALUATION_WINDOW_S for (_, date), _ in labelled)[:1]
+        + [nights.wait_end_s] * bool(nights.wait_end_s),
     )
 
 

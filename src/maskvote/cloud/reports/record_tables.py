@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from maskvote.cloud.reports.record_codec import (
     ANCHOR_KEY_LENGTH,
+    BATCH_COLUMN_COUNT,
     BATCH_KEY_LENGTH,
     DELAY,
     EARLIEST_S,
@@ -17,11 +18,12 @@ from maskvote.cloud.reports.record_codec import (
     NUMBER,
     ORIGIN,
     RELEASE,
+    SOURCE,
     SPAN_S,
     TIME,
     Table,
 )
-from maskvote.protocol.reports import MAX_REPORT_BATCH_COUNT
+from maskvote.protocol.reports import MAX_REPORT_BATCH_COUNT, BatchSource
 
 RECENT_SCORE_COUNT = 2  # of a batch's earlier scores that stay, beside its first ones
 
@@ -146,10 +148,10 @@ def merge_archives(held: Table, added: Table, max_count: int) -> Table:
 
 
 def mark_expired_rows(table: Table, first_time: int, max_count: int) -> Mask:
-    """Return which rows precede the minute `first_time`, or are not among the latest `max_count`."""
+    """Return which rows precede the minute `first_time`, or are not among the last `max_count` to expire."""
     is_expired = table[:, TIME] < first_time
     if len(table) > max_count:
-        is_expired[table[:, TIME].argsort(kind="stable")[:-max_count]] = True
+        is_expired[_sort_by_expiry(table)[:-max_count]] = True
     return is_expired
 
 
@@ -157,8 +159,16 @@ def mark_oldest_rows(table: Table, is_expired: Mask, divisor: int) -> Mask:
     """Return the expired rows, the oldest other one, and the oldest 1 / `divisor` of the rest."""
     is_oldest, expired_count = is_expired.copy(), np.count_nonzero(is_expired)
     count = expired_count + 1 + (len(table) - expired_count) // divisor
-    is_oldest[table[:, TIME].argsort(kind="stable")[:count]] = True
+    order = _sort_by_expiry(table)
+    is_oldest[order[np.argsort(~is_expired[order], kind="stable")[:count]]] = True
     return is_oldest
+
+
+def _sort_by_expiry(table: Table) -> NDArray[np.intp]:
+    """Return the rows' indexes by arrival. Imported batches come first, so they displace no recorded one."""
+    if table.shape[1] != BATCH_COLUMN_COUNT:
+        return table[:, TIME].argsort(kind="stable")
+    return np.lexsort((table[:, TIME], table[:, SOURCE] < BatchSource.IMPORT))
 
 
 def join_columns(table: Table, high: int, low: int) -> NDArray[np.uint64]:
