@@ -136,6 +136,17 @@ def test_a_night_that_a_report_of_a_backlog_has_cut_counts_whole(
     assert (cluster.list_alarms().leak_count, len(cluster.list_history())) == (has_alarm, has_alarm)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_night_that_a_report_has_cut_counts_whole_after_a_long_pause():
+    cluster = AlarmCluster()
+    report_cut_backlog(cluster, "QQLL", "L")
+    cluster.set_time(0, 11)
+    later = [create_batch(letter, get_time_s(day, 3), 2) for day, letter in enumerate("QLL", -2)]
+    cluster.report_batches(0, later)
+    cluster.scheduler.run_for(20)
+    assert cluster.list_history() == []
+
+
 def test_a_short_last_night_of_a_backlog_counts_after_two_hours():
     cluster = AlarmCluster()
     report_cut_backlog(cluster, "QQLL", "L")
