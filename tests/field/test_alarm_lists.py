@@ -73,10 +73,33 @@ def test_a_short_night_counts_once_its_missing_clips_cannot_matter(clip_count):
     assert cluster.list_history() == ["1 leak"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-@pytest.mark.parametrize(
+short_night_cases = pytest.mark.parametrize(
     ("letters", "before", "after"), [("LLL", [], ["1 leak"]), ("LLLQQ", ["1 leak"], ["1 leak", "1 clear"])]
 )
+
+
+@short_night_cases
+def test_a_short_night_awaits_a_report_after_noon_despite_restarts_and_contacts(letters, before, after):
+    """At 15:00, the sensor may still hold a batch from before noon."""
+    cluster = AlarmCluster()
+    cluster.report_nights(0, letters[:-1], -1, clip_count=5)
+    cluster.report_nights(0, letters[-1])
+    for hour in (15, 22):
+        restart_machines(*cluster.clouds)
+        cluster.set_time(0, hour)
+        cluster.scheduler.run_for(20)
+        if hour == 15:
+            cluster.get_relay(0).handle_fetch(0, FetchRequest(0))
+            cluster.scheduler.run_for(20)
+        assert [cluster.list_history(cloud=index) for index in range(3)] == [before] * 3
+        assert cluster.leader.dispatch.records.read_nights(0).extremes
+    cluster.run_fetch(0)
+    assert [cluster.list_history(cloud=index) for index in range(3)] == [after] * 3
+    assert not cluster.leader.dispatch.records.read_nights(0).extremes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@short_night_cases
 def test_a_short_night_counts_at_a_contact_after_its_last_batch_has_closed(letters, before, after):
     """A sensor without a new clip sends no report. At 15:00, it may still hold a batch from before noon."""
     cluster = AlarmCluster()

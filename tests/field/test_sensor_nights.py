@@ -9,6 +9,7 @@ import pytest
 from maskvote.cloud.state import commands
 from maskvote.sensor import clip_history
 from maskvote.sensor.clip_import import import_clips
+from maskvote.sensor.reporter import Reporter
 from tests.field.recording_sensor import RecordingSensor, convert_hour
 
 
@@ -72,16 +73,36 @@ def test_a_sensor_that_keeps_one_clip_notices_a_masking_sound(tmp_path, monkeypa
     assert sensor.list_states() == ["UNCERTAIN"]
 
 
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-
-
-@pytest.mark.parametrize(
-    "mode", ["once", *(pytest.param(mode, marks=known_issue) for mode in ("stamps", "scans", "stamps_once"))]
-)
+@pytest.mark.parametrize("mode", ["once", "stamps", "scans", "stamps_once"])
 def test_a_short_last_night_counts_by_the_next_morning_without_a_further_clip(tmp_path, monkeypatch, mode):
     sensor = RecordingSensor(tmp_path, monkeypatch, mode)
     sensor.run_nights(["QQQQQ"] * 3 + ["L"] * 3, wake_hour=9)
     for hour in (135, 147):
+        sensor.run_wake(hour, hour + 12)
+    assert sensor.list_states() == ["LEAK"]
+
+
+@pytest.mark.parametrize("mode", ["stamps", "scans"])
+@pytest.mark.parametrize("loud_count", [3, 6])
+def test_a_short_last_night_ends_an_alarm_a_day_after_its_report(tmp_path, monkeypatch, mode, loud_count):
+    sensor, report_hour = RecordingSensor(tmp_path, monkeypatch, mode), 24 * (loud_count + 1) + 9
+    sensor.run_nights(["LLL"] * loud_count + ["QQQ", "Q"], wake_hour=9)
+    assert sensor.list_states() == ["LEAK"]
+    for hour in (report_hour + 25, report_hour + 37):
+        sensor.run_wake(hour, hour + 12)
+    assert sensor.list_states() == ["LEAK", "CLEAR"]
+
+
+@pytest.mark.parametrize("mode", ["stamps", "scans", "stamps_once"])
+def test_a_short_last_night_counts_within_7_days_if_the_sensor_ignores_suspect_batches(
+    tmp_path, monkeypatch, mode
+):
+    """It then repeats its tokens like release 0.4.0, or as for nights below the per-clip threshold."""
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    monkeypatch.setattr(Reporter, "count_suspect_batches", lambda _: 0)
+    sensor.run_nights(["QQQQQ"] * 3 + ["L"] * 3, wake_hour=9)
+    assert sensor.list_states() == []
+    for hour in range(135, 129 + 7 * 24 + 12, 12):
         sensor.run_wake(hour, hour + 12)
     assert sensor.list_states() == ["LEAK"]
 

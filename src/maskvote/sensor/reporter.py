@@ -26,6 +26,8 @@ COMMISSIONING_MINUTES, COMMISSIONING_BATCH_COUNT = 6 * HOUR_MINUTES, 128
 # Batches that the other gateway has wait this long, so that two nights share one header and MAC.
 COPY_INTERVAL_MINUTES = 40 * HOUR_MINUTES
 MAX_TOKEN_DELAY_MINUTES = 26 * HOUR_MINUTES  # until a token is repeated without a batch
+# The cloud waits for a short night's other clips until a report from after that night, which this one is.
+SUSPECT_TOKEN_DELAY_MINUTES = DAY_MINUTES  # the same, if recent batches could start or end an alarm
 TOKEN_INTERVAL_MINUTES, MAX_TOKEN_INTERVAL_MINUTES = 3 * DAY_MINUTES, 7 * DAY_MINUTES
 # Batches are urgent if the last three are suspect, or three within this time.
 URGENT_WINDOW_MINUTES = 60 * HOUR_MINUTES
@@ -123,7 +125,10 @@ class Reporter:
                 return True
             due_minutes = cursor.copy_due_minutes
         elif cursor.token and cursor.is_token_pending:
-            due_minutes = cursor.token.stamp.minutes + MAX_TOKEN_DELAY_MINUTES
+            delay_minutes = (
+                SUSPECT_TOKEN_DELAY_MINUTES if self.count_suspect_batches() else MAX_TOKEN_DELAY_MINUTES
+            )
+            due_minutes = cursor.token.stamp.minutes + delay_minutes
         else:
             return False
         return journal.get_stamp().minutes >= due_minutes or self.is_commissioning
@@ -236,11 +241,16 @@ class Reporter:
         return Report(journal.journal_id, now, release, journal.next_number - len(entries), batches, token)
 
     def _needs_token(self, cursor: _Cursor, now: Stamp) -> bool:
-        """A token bounds the stamps of its own boot closely, and those of later boots only from below."""
+        """A token bounds the stamps of its own boot closely, and those of later boots only from below.
+
+        After suspect batches, its repetition also tells the cloud that their night has no further clips.
+        """
         if not self.has_recorder or cursor.token is None:
             return self.has_recorder
         age_minutes = now.minutes - cursor.token.stamp.minutes
         is_outdated = cursor.token.stamp.boot != now.boot or age_minutes >= TOKEN_INTERVAL_MINUTES
+        if cursor.next_number < self._journal.next_number and self.count_suspect_batches():
+            return True
         return age_minutes >= MAX_TOKEN_INTERVAL_MINUTES or (is_outdated and self.has_new_batches())
 
     def _list_entries(self, first_number: int) -> list[Entry]:

@@ -6,6 +6,8 @@
 /* Batches that the other gateway has wait this long, so that two nights share one header and MAC. */
 #define COPY_INTERVAL_MINUTES (40 * MASKVOTE_HOUR_MINUTES)
 #define MAX_TOKEN_DELAY_MINUTES (26 * MASKVOTE_HOUR_MINUTES) /* until a token is repeated without a batch */
+/* The cloud waits for a short night's other clips until a report from after that night, which this one is. */
+#define SUSPECT_TOKEN_DELAY_MINUTES MASKVOTE_DAY_MINUTES /* the same, if recent batches could start or end an alarm */
 #define TOKEN_INTERVAL_MINUTES (3 * MASKVOTE_DAY_MINUTES)
 #define MAX_TOKEN_INTERVAL_MINUTES (7 * MASKVOTE_DAY_MINUTES)
 #define URGENT_WINDOW_MINUTES (60 * MASKVOTE_HOUR_MINUTES)
@@ -140,6 +142,8 @@ static bool is_report_due(const maskvote_reporter *reporter, const maskvote_repo
         due_minutes = is_due ? 0 : cursor->copy_due_minutes;
     } else if (!cursor->is_token_pending) {
         return false;
+    } else if (maskvote_count_suspect_batches(reporter)) {
+        due_minutes = cursor->token.stamp.minutes + SUSPECT_TOKEN_DELAY_MINUTES;
     }
     return maskvote_get_stamp(reporter->journal).minutes >= due_minutes || maskvote_is_commissioning(reporter);
 }
@@ -150,9 +154,13 @@ bool maskvote_has_backlog(const maskvote_reporter *reporter, uint32_t slot)
     return cursor->next_number < get_next_number(reporter) && is_report_due(reporter, cursor);
 }
 
-/* A token bounds the stamps of its own boot closely, and those of later boots only from below. */
-static bool needs_token(const maskvote_reporter *reporter, maskvote_stamp held, maskvote_stamp now)
+/* A token bounds the stamps of its own boot closely, and those of later boots only from below.
+ * After suspect batches, its repetition also tells the cloud that their night has no further clips. */
+static bool needs_token(const maskvote_reporter *reporter, const maskvote_report_cursor *cursor, maskvote_stamp now)
 {
+    if (cursor->next_number < get_next_number(reporter) && maskvote_count_suspect_batches(reporter))
+        return true;
+    const maskvote_stamp held = cursor->token.stamp;
     const uint32_t age_minutes = now.minutes - held.minutes;
     const bool is_outdated = held.boot != now.boot || age_minutes >= TOKEN_INTERVAL_MINUTES;
     return !held.boot || age_minutes >= MAX_TOKEN_INTERVAL_MINUTES || (is_outdated && has_new_batches(reporter));
@@ -202,7 +210,7 @@ maskvote_report maskvote_add_report(maskvote_reporter *reporter, uint32_t slot, 
     const bool is_due = is_report_due(reporter, cursor);
     maskvote_report report = build_report(reporter, cursor);
     maskvote_span *token_request = &request->sections[MASKVOTE_REQUEST_TOKEN];
-    if (needs_token(reporter, cursor->token.stamp, report.stamp) && (is_due || !cursor->is_token_pending))
+    if (needs_token(reporter, cursor, report.stamp) && (is_due || !cursor->is_token_pending))
         *token_request = MASKVOTE_TEXT("");
     if (!is_due && maskvote_get_request_size(request) <= max_size_bytes)
         return no_report;
