@@ -6,7 +6,8 @@ the planned sleeps between boots.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from maskvote.protocol.reports import Stamp
@@ -46,6 +47,7 @@ class Timeline:
     """A stamp of `tokens` is no earlier than its time, and one of `arrivals` no later. Both are sorted.
 
     No stamp is later than `now_s`. `receipt_times_s` has the arrivals that a gateway says it has delayed.
+    `capture_stamps` are those of the stamped batches.
     """
 
     def __init__(
@@ -54,8 +56,10 @@ class Timeline:
         arrivals: Sequence[Anchor],
         now_s: int,
         receipt_times_s: Mapping[Stamp, int] = {},
+        capture_stamps: Iterable[Stamp] = (),
     ) -> None:
-        self._now_s = now_s
+        self._now_s, self._capture_stamps = now_s, sorted(capture_stamps)
+        self._step_boots: dict[int, int | None] = {}  # by the index of the next arrival
         self._dates: dict[Stamp, tuple[int, int, int]] = {}
         self._token_stamps, self._earliest_s = [stamp for stamp, _ in tokens], [time for _, time in tokens]
         self._stamps, self._latest_s = [stamp for stamp, _ in arrivals], [time for _, time in arrivals]
@@ -172,6 +176,29 @@ class Timeline:
         before, actual_s = stamps[index - 1], max(0, times_s[index] - times_s[index - 1])
         duration_s, planned_s = _get_duration_s(before, stamp), _get_duration_s(before, after)
         if planned_s > actual_s and before.boot != stamp.boot:
+            if index not in self._step_boots:
+                self._step_boots[index] = self._find_step_boot(before, after, actual_s)
+            if (step_boot := self._step_boots[index]) is not None:
+                return times_s[index - 1] + duration_s - (planned_s - actual_s) * (stamp.boot >= step_boot)
             return times_s[index - 1] + duration_s * actual_s // planned_s
         unplanned_s = (actual_s - planned_s) * (stamp.boot - before.boot) // (after.boot - before.boot)
         return times_s[index - 1] + duration_s + unplanned_s
+
+    def _find_step_boot(self, before: Stamp, after: Stamp, actual_s: int) -> int | None:
+        """Return the first known boot after a forward clock step, if the counter fits only one such interval.
+
+        A sensor with stamped clips counts such a step as a late start. It then lies in one interval between
+        their stamps, which is far longer than its boots usually take. Early starts lengthen all intervals.
+        """
+        stamps, excess_s = self._capture_stamps, _get_duration_s(before, after) - actual_s
+        captures = stamps[bisect_right(stamps, before) : bisect_left(stamps, after)]
+        if not captures or excess_s <= MAX_SLEEP_ERROR_S:
+            return None
+        boot_s = actual_s // (after.boot - before.boot)
+        boots = [
+            end.boot
+            for start, end in pairwise([before, *captures, after])
+            if start.boot != end.boot
+            and _get_duration_s(start, end) >= max(excess_s, boot_s * (end.boot - start.boot) + excess_s // 2)
+        ]
+        return boots[0] if len(boots) == 1 else None
