@@ -1,4 +1,4 @@
-# Reopening a neighbor splits a group (open)
+# Reopening a neighbor splits a group
 
 **Found by** an independent test of the limit on a group's extent, which introduced it.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Alarms join a group in the order of their starts, until it spans five radii. That assumes that an earlier alarm's time span is fixed, but `reopen` extends it.
 
-**Not fixed,** and no fix was tried. The reopened alarm could join at the time of its reopening. The command's reply names the alarms that it closed, and the remaining one stays listed.
+**Fix.** Links count in the order of their times. A link to an alarm that was closed when the other one started has the time of that reopening, so it can merge groups but split none.
+Using only an alarm's last closure would split the group again after a second closure, so all of them count.
 
-**Test.** `test_reopening_a_neighbor_splits_no_group` is expected to fail.
+**Cost.** Only chains wider than five radii read the closures. Dividing 4,000 chained alarms took 0.03 s, and 0.05 s before.
+
+**Limit.** An ended alarm that a release or a reinstatement resumes still links from its start.
+
+**Tests.** `test_reopening_a_neighbor_splits_no_group` and `test_a_reopened_alarm_joins_a_group_of_a_wide_chain_that_has_room`.

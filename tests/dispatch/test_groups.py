@@ -16,7 +16,7 @@ from maskvote.cloud.dispatch.actions import ActionTable
 from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT
 from maskvote.cloud.dispatch.groups import MAX_COINCIDENT_COUNT, MAX_GROUP_RADII, find_groups
 from maskvote.cloud.dispatch.snapshot import AlarmSpans
-from maskvote.cloud.state.commands import SiteColumns
+from maskvote.cloud.state.commands import ReopenAlarms, SiteColumns
 from maskvote.cloud.state.sites import ROWS_PART, SiteTable
 from tests.dispatch.dispatch_harness import METERS_PER_DEGREE, DispatchCluster
 
@@ -136,3 +136,33 @@ def test_a_new_leak_beside_a_closed_alarm_gets_its_own_group():
     cluster.set_time(1)
     cluster.report_nights(1, "LLL", 1)
     assert cluster.list_cells("group_id") == ["1-1 1-g1"]
+
+
+def test_reopening_a_neighbor_splits_no_group():
+    """The six later alarms span 950 m, so the first one cannot join them."""
+    cluster = DispatchCluster(range(0, 1200, 190))
+    cluster.report_nights(0, "LLL")
+    cluster.close_alarms("0-1", outcome="unknown")
+    cluster.scheduler.run_for(5)
+    for sensor in range(1, 7):
+        cluster.report_nights(sensor, "LLL")
+    expected = [f"{sensor}-1 1-g1" for sensor in range(1, 7)]
+    for _ in range(2):
+        assert sorted(cluster.list_cells("group_id")) == expected
+        cluster.run_action(ReopenAlarms, "0-1")
+        assert sorted(cluster.list_cells("group_id")) == ["0-1 0-g1", *expected]
+        cluster.close_alarms("0-1", outcome="unknown")
+    cluster.close_alarms("1-g1", outcome="unknown")
+    assert cluster.list_cells() == []
+
+
+def test_a_reopened_alarm_joins_a_group_of_a_wide_chain_that_has_room():
+    cluster = DispatchCluster([190, *range(0, 1400, 190)])
+    cluster.report_nights(0, "LLL")
+    cluster.close_alarms("0-1", outcome="unknown")
+    cluster.scheduler.run_for(5)
+    for sensor in range(1, 9):
+        cluster.report_nights(sensor, "LLL")
+    cluster.run_action(ReopenAlarms, "0-1")
+    expected = [f"{sensor}-1 {0 if sensor < 7 else 7}-g1" for sensor in range(9)]
+    assert sorted(cluster.list_cells("group_id")) == expected

@@ -112,17 +112,3 @@ def test_a_stage_omits_the_labels_that_the_deployed_release_has_inferred(
     counts = cluster.leader.field.stages._sample.counts.sum(axis=0)
     assert counts[ClipGroup.LEAK].tolist() == [3, 3, 3]
     assert counts[ClipGroup.NO_LEAK].tolist() == ([2, 0, 2] if is_surveyed else [0, 0, 0])
-
-
-@known_issue
-def test_reopening_a_neighbor_splits_no_group():
-    cluster = DispatchCluster(range(0, 1200, 190))
-    cluster.report_nights(0, "LLL")
-    cluster.close_alarms("0-1", outcome="unknown")
-    cluster.scheduler.run_for(5)
-    for sensor in range(1, 7):
-        cluster.report_nights(sensor, "LLL")
-    if len({cluster.get_alarm(sensor).group_id for sensor in range(1, 7)}) != 1:
-        pytest.fail("the six later alarms form no group")
-    cluster.run_action(commands.ReopenAlarms, "0-1")
-    assert len({cluster.get_alarm(sensor).group_id for sensor in range(1, 7)}) == 1

@@ -111,6 +111,14 @@ _StoredDetails = msgspec.defstruct(
 _DETAILS_DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(_StoredDetails)
 
 
+class ClosedIntervals(NamedTuple):
+    """The alarm with each of `indexes` was closed from `closed_s` until `reopened_s`."""
+
+    indexes: NDArray[np.intp]
+    closed_s: NDArray[np.uint32]
+    reopened_s: NDArray[np.uint32]
+
+
 class ActionTable:
     """`rows` has one ACTION_ROW per action, oldest first. Only those after `previous`'s are indexed.
 
@@ -176,6 +184,17 @@ class ActionTable:
         is_selected = np.zeros(int(sensors.max(initial=0)) + 2, np.bool_)  # The last is for all higher ones.
         is_selected[sensors] = True
         return np.flatnonzero(is_selected.take(self._sensors, mode="clip"))
+
+    def find_closed_intervals(self, keys: Keys) -> ClosedIntervals:
+        """Return the closures of these alarms that a command or a verdict has ended. They index `keys`."""
+        rows = self.find_sensor_rows(keys >> SENSOR_SHIFT)
+        rows = rows[np.argsort(self.rows["key"][rows], kind="stable")]
+        order, closed_s = np.argsort(keys), self.closed_times_s[rows]
+        indexes = take_values(order, find_keys(keys[order], self.rows["key"][rows]), -1)
+        is_reopened = (closed_s[:-1] < MAX_TIME_S) & (closed_s[1:] == MAX_TIME_S)
+        is_reopened &= (indexes[:-1] == indexes[1:]) & (indexes[1:] >= 0)
+        reopened_s = self.rows["time_s"][rows[1:][is_reopened]]
+        return ClosedIntervals(indexes[1:][is_reopened], closed_s[:-1][is_reopened], reopened_s)
 
     def find_changed_sensors(self, other: "ActionTable") -> NDArray[np.int64]:
         """Return the sensors of the rows that differ in `other`, or that only one table has."""

@@ -8,12 +8,13 @@ from numpy.typing import NDArray
 
 
 def join_within_extent(
-    points_m: NDArray[np.float64], links: NDArray[np.intp], max_extent_m: float
+    points_m: NDArray[np.float64], links: NDArray[np.intp], times_s: NDArray[np.int64], max_extent_m: float
 ) -> list[int]:
     """Return the first alarm of each alarm's group. `links` is intp[2, n], with the later alarm in row 0.
 
     Each alarm in turn joins its linked groups, from the oldest on, unless two members would be too far apart.
-    Invariant: the groups of the earlier alarms do not depend on a later one, except that it may merge them.
+    A link counts from its time in `times_s`, which is the later alarm's start, or a reopening of the earlier.
+    Invariant: the groups of the earlier links do not depend on a later one, except that it may merge them.
     """
     points = list(zip(*points_m.T.tolist(), strict=True))
     # A merged group points to the older one. The other two are by a group's first alarm.
@@ -42,11 +43,15 @@ def join_within_extent(
         parents[second], reaches_m[first] = first, max(reaches_m[first], reach_m)
         return True
 
-    later, earlier = links[:, np.argsort(links[0], kind="stable")]
-    bounds, neighbors = later.searchsorted(np.arange(len(points) + 1)).tolist(), earlier.tolist()
-    refused = set[tuple[int, int]]()  # Groups only grow, so a refusal is final.
-    for first, (start, stop) in enumerate(pairwise(bounds)):
-        for other in sorted(set(map(find_first, neighbors[start:stop]))) if start < stop else ():
+    order = np.lexsort((links[0], times_s))
+    (later, earlier), times_s = links[:, order], times_s[order]
+    starts = np.flatnonzero(np.diff(later, prepend=-1) | np.diff(times_s, prepend=-1))
+    neighbors, refused = earlier.tolist(), set[tuple[int, int]]()  # Groups only grow, so a refusal is final.
+    for alarm, (start, stop) in zip(
+        later[starts].tolist(), pairwise([*starts.tolist(), len(later)]), strict=True
+    ):
+        first = find_first(alarm)
+        for other in sorted(set(map(find_first, neighbors[start:stop])) - {first}):
             pair = (other, first) if other < first else (first, other)
             if pair not in refused and merge_groups(*pair):
                 first = pair[0]

@@ -3,10 +3,12 @@
 Two sensors' alarms are linked if they are within a radius, and both were open and unclosed at the same time.
 In the order of their starts, each alarm joins the groups that it is linked to, up to a limit on their extent.
 A group is named after its first alarm. Ended alarms keep their links, so no group splits or gets another name
-when one starts or ends. It is a pure function of replicated data, so all cloud nodes agree.
+when one starts or ends, and a reopened alarm makes its new links only then.
+It is a pure function of replicated data, so all cloud nodes agree.
 """
 
 import math
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -16,6 +18,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
+from maskvote.cloud.dispatch.actions import ActionTable
 from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, SILENCE_BIT, Keys, find_keys, take_values
 from maskvote.cloud.dispatch.group_extent import join_within_extent
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
@@ -93,7 +96,10 @@ def find_first_alarms(snapshot: DispatchSnapshot, targets: Indexes, radius_m: fl
     if len(frontier):
         alarms = alarms.take_rows(searched)
         links = _find_links(alarms, frontier, radius_m)
-        first_indexes[searched] = searched[_join_alarms(alarms.points_m, links, MAX_GROUP_RADII * radius_m)]
+        find_times_s = partial(_find_link_times_s, snapshot.actions, spans.keys[searched], alarms.opened_s)
+        first_indexes[searched] = searched[
+            _join_alarms(alarms.points_m, links, find_times_s, MAX_GROUP_RADII * radius_m)
+        ]
     return first_indexes[first_indexes]
 
 
@@ -160,7 +166,27 @@ def _find_links(alarms: _Alarms, frontier: Indexes, radius_m: float) -> Indexes:
     return np.concatenate(found, axis=1)
 
 
-def _join_alarms(points_m: NDArray[np.float64], links: Indexes, max_extent_m: float) -> Indexes:
+def _find_link_times_s(
+    actions: ActionTable, keys: Keys, opened_s: NDArray[np.uint32], links: Indexes
+) -> NDArray[np.int64]:
+    """Return each link's later start, or the reopening of its earlier alarm if that was closed then."""
+    times_s: NDArray[np.int64] = opened_s[links[0]].astype(np.int64)
+    intervals = actions.find_closed_intervals(keys)
+    if not len(intervals.indexes):
+        return times_s
+    starts = intervals.indexes.astype(np.int64) << 32 | intervals.closed_s
+    order = np.argsort(starts, kind="stable")
+    rows = order[starts[order].searchsorted(links[1].astype(np.int64) << 32 | times_s) - 1]
+    is_closed = (intervals.indexes[rows] == links[1]) & (intervals.closed_s[rows] < times_s)
+    return np.asarray(np.maximum(times_s, intervals.reopened_s[rows] * is_closed))
+
+
+def _join_alarms(
+    points_m: NDArray[np.float64],
+    links: Indexes,
+    find_times_s: Callable[[Indexes], NDArray[np.int64]],
+    max_extent_m: float,
+) -> Indexes:
     """Return the first alarm of each alarm's group. A connected component within the limit is one group."""
     graph = coo_array((np.ones(links.shape[1], np.bool_), tuple(links)), shape=(len(points_m),) * 2)
     _, components = connected_components(graph, directed=False)
@@ -170,8 +196,10 @@ def _join_alarms(points_m: NDArray[np.float64], links: Indexes, max_extent_m: fl
     sizes_m = np.maximum.reduceat(points_m[order], starts) - np.minimum.reduceat(points_m[order], starts)
     is_wide = (np.linalg.norm(sizes_m, axis=1) > max_extent_m)[components]
     if len(wide := np.flatnonzero(is_wide)):
-        wide_links = wide.searchsorted(links[:, is_wide[links[0]]])
+        links = links[:, is_wide[links[0]]]
         join = partial(_workers.call_function, join_within_extent)
         join = join if len(wide) > MAX_THREAD_ALARM_COUNT else partial(join_within_extent)
-        first_indexes[wide] = wide[join(points_m[wide], wide_links, max_extent_m)]
+        first_indexes[wide] = wide[
+            join(points_m[wide], wide.searchsorted(links), find_times_s(links), max_extent_m)
+        ]
     return first_indexes
