@@ -43,3 +43,4 @@ def test_an_overdue_stage_has_advice():
     cluster.scheduler.run_for(TIMEOUT_SLEEP_COUNT * cluster.state.cohort.plan.max_sleep_s + 2)
     status = build_status(cluster.leader)
     assert "maskvote releases show" in render_page(health=status.health, advice=status.advice)
+    assert status.health == "degraded" and status.reason.startswith("the staged release needs")

@@ -39,6 +39,7 @@ def test_report_shows_the_results_the_faults_the_attack_and_the_promises(tmp_pat
         assert [row[:2] for row in read_table(page, "promises")] == [
             [row["name"], "kept"] for row in summary["promises"]
         ]
+        assert page.locator("#promise-table").evaluate("table => table.scrollHeight == table.clientHeight")
         assert f"{summary['radio_seconds_worst_hour']:.1f} of 30 s" in page.inner_text("#radio")
 
         def show_report(overview, **changes):

@@ -24,6 +24,7 @@ MIN_OVERDUE_S, MAX_OVERDUE_S = 2.0, 60.0
 MAX_GATEWAY_LAG_S, MAX_GATEWAY_LAG_VERSIONS = 5.0, 3
 MAX_CLOUD_LAG_S = 5.0
 MAX_LISTED_NAMES = 10
+OVERDUE_STAGE_REASON = "the staged release needs `maskvote approve` or `maskvote rollback`"
 PHASE_REASONS = {
     "report": "waits for the gateways' reports",
     "commit": "waits for a second cloud node and the witnesses to store it",
@@ -213,21 +214,24 @@ def _assess_health(node: CloudNode, status: RoundStatus, absence: str) -> tuple[
         return "stalled", f"the release of version {job.version_number} failed: {node.releaser.failure}"
     if state.control.is_paused:
         return "paused", f"an operator paused training; `maskvote resume` continues it{absence}"
-    if node.field.stages.is_overdue():
-        absence = f"; the staged release needs `maskvote approve` or `maskvote rollback`{absence}"
-    health: Health = "degraded" if absence else "healthy"
+    is_stage_overdue = node.field.stages.is_overdue()
+    stage_reason = (
+        f"{OVERDUE_STAGE_REASON}; " * is_stage_overdue
+    )  # It comes first, unless the round has stalled.
+    health: Health = "degraded" if absence or stage_reason else "healthy"
     if job is not None and not state.version.is_training:
-        return health, f"the release of version {job.version_number} is being computed{absence}"
+        return health, f"{stage_reason}the release of version {job.version_number} is being computed{absence}"
     if not state.version.is_training:
-        return health, f"the schedule is finished; `maskvote retrain` starts another{absence}"
+        return health, f"{stage_reason}the schedule is finished; `maskvote retrain` starts another{absence}"
     overdue_s = node.host.schedule_clock.get_time_s() - status.deadline_s
     activity = PHASE_REASONS.get(status.phase, "collects votes" if overdue_s < 0 else "waits for the leader")
     if overdue_s < 0 and state.open_round.is_waking:
         activity += " and waits for sleeping sensors"
     unpaused_s = min(overdue_s, node.host.duration_clock.get_time_s() - node.pause_end_s)
     if unpaused_s > min(MAX_OVERDUE_S, max(MIN_OVERDUE_S, state.parameters.round_period_s / 2)):
+        absence = f"; {OVERDUE_STAGE_REASON}" * is_stage_overdue + absence
         return "stalled", f"{name} is {overdue_s:.0f} s past its deadline and {activity}{absence}"
-    return health, f"{name} {activity}{absence}"
+    return health, f"{stage_reason}{name} {activity}{absence}"
 
 
 def _build_row(name: str, state: NodeState, record: NodeRecord) -> NodeRow:
