@@ -9,10 +9,10 @@ In process, a step of 12 hours sufficed, and three loud nights sometimes raised 
 
 | Option | Result |
 |---|---|
-| Ignore late starts again | A device that boots for each clip then gets wrong nights with a right clock, which is far more common |
+| Ignore late starts again | A device that boots for each clip then gets wrong nights with a right clock, in every outage |
 | Trust the clock only on a device that has left its plan before | By reading: one that boots for clips 20 minutes apart follows its retries all night, and is then a day late, exactly as after a step |
 | The cloud takes the excess from the interval that is longest for its number of boots | Right for steps of 24 and 44 hours. For 6 and 12 it chose the regular sleep of 16 hours before the outage, and dated up to all six clips early by the whole step |
-| **The same, only if exactly one interval fits** | Steps of 24 and 44 hours at four times each: 14 of 48 clips were in another night before, and none is now. Other cases keep their earlier dates |
+| **The same, only if exactly one interval fits** | Steps of 24 and 44 hours at four times each: 15 of 48 clips were in another night before, and none is now. Other cases keep their earlier dates |
 
 **Fix.** `Timeline._find_step_boot`, which uses the stamps of stamped batches. It changes only estimates, so no bound of a label.
 The tester's two devices now have 2, 2 and 2 clips. In 36 random histories of clock faults, no alarm list or label was wrong before or after.
