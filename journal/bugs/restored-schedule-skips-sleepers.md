@@ -9,11 +9,12 @@
 **Fix.** The restore takes the fleet's position from the gateways. It waits for the longest sleep if most hold no round, or if the lost rounds had brought the fleet so near the end that some sensors had no further invitation.
 Waiting after every restore would be simpler, and would cost up to 12 hours also where [the position can be resumed](../recovery-ballot.md).
 
-**The first version also waited** whenever the gateways held another cohort, or had lost their disks. 21 of 1,000 seeded schedules then missed their limit of 90 s for the next round, with a longest sleep of 96 s. Gateways now report their step, and wiped ones are ignored.
+**The first version also waited** whenever the gateways held another cohort, or had lost their disks. 21 of 1,000 seeded schedules then missed their limit of 90 s for the next round, with a longest sleep of 96 s. Gateways now report their step, and wiped ones are ignored while others remain.
 
-**Two further cases.** A later test lost the disks while a `retrain` still waited for the idle fleet. Gateways now report their round's deadline too, and the restored round inherits the median's remaining time, up to the longest sleep.
+**Two further cases.** A later test lost the disks while a `retrain` still waited for the idle fleet. Gateways now report the time that their round has left, and the restored round inherits the median, up to the longest sleep.
+They first reported the deadline itself. A leader whose clock was behind then waited needlessly, which two seeded schedules showed (2268, and 696 with `--review`).
 If only the fleet or only the backup is in the review, the schedule waits one longest sleep. Without that, 27 of 54 invited sensors voted in the first three rounds, and 40 of 44 do now.
 
-**Open.** If all gateways are wiped too, nothing shows that the fleet was idle, and only the turnout rule protects the rounds (`gateways_are_wiped_too`).
+If all gateways are wiped too, nothing shows whether the fleet is awake, so the schedule waits one longest sleep.
 
-**Test.** `test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitation`, `keeps_the_wait_of_a_lost_retrain` and `the_lost_review_sent_to_sleep`.
+**Test.** `test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitation`, `keeps_the_wait_of_a_lost_retrain`, `gateways_are_wiped_too`, `clock_is_behind_adds_no_wait` and `the_lost_review_sent_to_sleep`.

@@ -68,7 +68,6 @@ def test_a_restored_schedule_waits_for_the_sensors_that_had_no_further_invitatio
     require_full_turnout(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_a_restored_schedule_waits_although_the_gateways_are_wiped_too():
     cluster = create_cohort_cluster()
     backup = cluster.take_backup()
@@ -79,7 +78,8 @@ def test_a_restored_schedule_waits_although_the_gateways_are_wiped_too():
     assert cluster.state.open_round.wait_s >= cluster.state.cohort.plan.max_sleep_s
 
 
-def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain():
+@pytest.mark.parametrize("restarts_gateways", [False, True])
+def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain(restarts_gateways):
     cluster = create_cohort_cluster()
     backup = cluster.take_backup()
     cluster.run_command(commands.Configure(rounds=1), is_immediate=True)
@@ -89,10 +89,13 @@ def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain():
     cluster.scheduler.run_for(1)
     if cluster.state.open_round.wait_s < 10 * PERIOD_S:
         pytest.fail("retrain does not wait")
-    lost_deadline_s = cluster.state.version.deadline_s
+    lost_deadline_s, start_s = cluster.state.version.deadline_s, cluster.scheduler.now_s
+    for gateway in cluster.gateways * restarts_gateways:
+        gateway.kill()
     restore_after_disk_loss(cluster, backup)
     assert cluster.state.open_round.wait_s > 0
-    assert cluster.state.version.deadline_s == pytest.approx(lost_deadline_s + PERIOD_S, abs=1)
+    restore_duration_s = cluster.scheduler.now_s - start_s
+    assert 0 <= cluster.state.version.deadline_s - lost_deadline_s <= PERIOD_S + restore_duration_s
     require_full_turnout(cluster)
 
 
@@ -110,6 +113,15 @@ def test_a_restored_schedule_waits_for_the_sensors_that_the_lost_review_sent_to_
     records = cluster.list_rounds()[-3:]
     counted_count = sum(int.from_bytes(record.counted).bit_count() for record in records)
     assert counted_count >= 0.75 * sum(record.invited_count for record in records)
+
+
+def test_a_leader_whose_clock_is_behind_adds_no_wait():
+    cluster = create_cohort_cluster()
+    backup = cluster.take_backup()
+    for cloud in cluster.clouds:
+        cloud.set_clock_offset(-3600.0)
+    restore_after_disk_loss(cluster, backup)
+    assert cluster.state.open_round.wait_s == 0
 
 
 def test_invitations_of_the_backup_would_stall_the_round(monkeypatch):

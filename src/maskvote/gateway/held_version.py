@@ -36,6 +36,10 @@ class HeldVersion:
         self.deltas: dict[int, bytes] = {}
         self.review = ReviewService(anchor)
         self._set_round(storage.load_row(host, ROUND_TABLE, HeldRound))
+        # The held round's deadline on the duration clock. Only after a restart does it rely on wall clocks.
+        self._deadline_s = self._round_start_s
+        if self.round is not None:
+            self._deadline_s += self.round.certified.version.deadline_s - host.schedule_clock.get_time_s()
 
     @property
     def assignment_digest(self) -> bytes:
@@ -105,6 +109,7 @@ class HeldVersion:
                 earlier_sleep_s=self.get_max_sleep_s(),
             )
         )
+        self._deadline_s = self._round_start_s + update.schedule.remaining_s
         self.write_row(ROUND_TABLE)
         self._host.store.put(LEVELS_TABLE, version.number, version.publication.levels)
         self._host.store.delete(LEVELS_TABLE, 0, version.number - RETAINED_VERSION_COUNT)
@@ -126,8 +131,9 @@ class HeldVersion:
             voters += open_voters
         cursors = {index: tuple(compute_cursors(part).tolist()) for index, part in self.round.cohorts.items()}
         version, plan, progress = self.round.certified.version, cohorts[0].plan, cohorts[0].progress
-        step, deadline_s = version.publication.step, max(0, int(version.deadline_s))
-        return CohortPosition(plan.key, progress.round_index, cursors, voters, step, deadline_s)
+        step, now_s = version.publication.step, self._host.duration_clock.get_time_s()
+        remaining_s = int(max(0.0, self._deadline_s - now_s))
+        return CohortPosition(plan.key, progress.round_index, cursors, voters, step, remaining_s)
 
     def write_row(self, table: str) -> None:
         values = {ROUND_TABLE: self.round, ASSIGNMENT_TABLE: self.assignment, RELEASE_TABLE: self.release}

@@ -156,7 +156,7 @@ class CohortPosition(msgspec.Struct, frozen=True, array_like=True):
     cursors: dict[int, tuple[RingIndex, RingIndex, RingIndex]]
     voters: list[Count]
     step: Count = 0  # of the held version
-    deadline_s: Count = 0  # of the held version, rounded down
+    remaining_s: Count = 0  # until the deadline, rounded down
 
 
 class ReviewKeys(Message, frozen=True):

@@ -31,7 +31,7 @@ def describe_lost_plan(
     """`state` is the backup's. A gateway with an empty disk has 0 in `max_sleeps_s`, and knows nothing."""
     sleeps_s = {gateway: sleep_s for gateway, sleep_s in max_sleeps_s.items() if sleep_s}
     if not sleeps_s:
-        return LostPlan()
+        return LostPlan(is_idle=True)  # Nothing shows that the sensors are awake.
     max_sleep_s, known = median_low(sleeps_s.values()), list(filter(None, map(positions.get, sleeps_s)))
     if 2 * len(known) <= len(sleeps_s):
         return LostPlan(max_sleep_s, is_idle=True)
@@ -41,7 +41,7 @@ def describe_lost_plan(
         max_sleep_s,
         round_count=max(0, step - inputs.step),
         has_other_cohort=inputs._replace(step=step).is_review != inputs.is_review,
-        deadline_s=median_low(position.deadline_s for position in known),
+        remaining_s=median_low(position.remaining_s for position in known),
     )
 
 

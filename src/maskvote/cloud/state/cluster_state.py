@@ -459,14 +459,14 @@ class LostPlan(NamedTuple):
 
     The fleet was `round_count` rounds ahead of the backup. With `is_idle`, it had no open round.
     With `has_other_cohort`, either the fleet or the backup was in the review, but not both.
-    `deadline_s` is that of the fleet's open round.
+    The fleet's open round had `remaining_s` left when the gateways connected.
     """
 
     max_sleep_s: float = 0.0
     round_count: int = 0
     is_idle: bool = False
     has_other_cohort: bool = False
-    deadline_s: float = 0.0
+    remaining_s: float = 0.0
 
 
 _NO_LOST_PLAN = LostPlan()
@@ -526,8 +526,8 @@ def _plan_open_round(
         )
     if has_cohort:
         wait_s = max(wait_s, min(_compute_pause_sleep_s(state, now_s, cluster_time_s), max_sleep_s))
-    if (lost_wait_s := lost_plan.deadline_s - now_s) > current.round_period_s:
-        wait_s = max(wait_s, min(lost_wait_s, max_sleep_s))
+    if lost_plan.remaining_s > current.round_period_s:
+        wait_s = max(wait_s, min(lost_plan.remaining_s, max_sleep_s))
     if missed_share > MAX_MISSED_SHARE:
         share_wait_s = max_sleep_s
     keeps_deadline, wait_s = wait_s == 0 and share_wait_s > 0, max(wait_s, share_wait_s)
