@@ -8,5 +8,6 @@
 If an earlier test of the same worker had filled the cache, the test got the ordinary network. Otherwise it passed, and left its own network in the cache for later tests.
 
 **Fix.** The test replaces the harness's name, as four similar tests do.
+A comparison of all patched names with the code behind each cached function found one more case: a test of the pretraining filled the cache of `load_genesis` after a patch. It now reads that first.
 
 **Test.** `pytest tests/cloud/test_restore_without_release.py tests/cloud/test_adopted_release_source.py`, in that order, failed twice before the fix.

@@ -21,8 +21,8 @@ def test_regularization_improves_the_mask_of_few_clips_and_leaves_that_of_many(m
         settings = pretraining.create_pretrained_settings(trusted, seed, width=16)
         return measure_test_accuracy(settings, initialize_optimizer(settings, trusted))
 
-    monkeypatch.setattr(pretraining, "STREET_SOUND_SHARE", 0)  # They regularize too.
     settings = msgspec.structs.replace(load_genesis()[0], pretraining_step_count=5)
+    monkeypatch.setattr(pretraining, "STREET_SOUND_SHARE", 0)  # They regularize too.
     shares = pretraining.pretrain_mask(settings, load_fleet().trusted)
     regularized = [measure_accuracy(40, seed) for seed in range(3)]
     monkeypatch.setattr(pretraining, "SCARCE_CLIP_COUNTS", (0, 1))
