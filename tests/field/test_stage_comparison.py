@@ -279,6 +279,16 @@ def test_a_lying_tenth_in_small_districts_deploys_no_worse_release(sizes, gain):
     assert "deploy" not in list_decisions_with_liars_in_small_districts(sizes, gain)
 
 
+@pytest.mark.parametrize("is_last", [False, True])
+@pytest.mark.parametrize("sizes", [[60] * 4 + [760], [30] * 8 + [760], [40] * 10 + [600]])
+def test_suspect_clips_that_rise_in_a_dominant_district_hold_the_release(sizes, is_last):
+    sample = create_sample(0, 2, None, sum(sizes))._replace(districts=np.repeat(np.arange(len(sizes)), sizes))
+    assert get_decision(sample, is_last) == ("deploy" if is_last else "widen")
+    alarms = sample.counts[-sizes[-1] :, ClipGroup.ALARMS]
+    alarms[:, 2] = np.minimum(alarms[:, 0], alarms[:, 2] + alarms[:, 0] // 4)
+    assert "suspect clips changed by +" in get_approval_reason(sample, is_last)
+
+
 @pytest.mark.parametrize("sizes", [[10] * 6 + [170] * 2, [10] * 20 + [200] * 4, [10] * 6 + [340]])
 def test_a_lying_tenth_in_small_districts_stops_no_better_release(sizes):
     assert "stop" not in list_decisions_with_liars_in_small_districts(sizes, 3)

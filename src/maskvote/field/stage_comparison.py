@@ -201,17 +201,26 @@ def compare_releases(sample: SampleCounts) -> FieldComparison:
     whole = _compare_sensors(sample, np.ones_like(is_counted))
     lowest = [change for item in (limited, whole) if (change := item.lowest_accuracy_change)]
     highest = [change for item in (limited, whole) if (change := item.highest_accuracy_change)]
+    rising = max(limited, whole, key=_rank_alarm_change)  # A tie keeps `limited`.
     return replace(
         limited,
+        alarms=rising.alarms,
+        alarm_change=rising.alarm_change,
         lowest_accuracy_change=max(lowest, key=compute_possible_loss) if len(lowest) == 2 else None,
         highest_accuracy_change=max(highest, key=attrgetter("points")) if len(highest) == 2 else None,
-        is_alarm_change_disputed=_is_alarm_increase(limited) and not _is_alarm_increase(whole),
+        is_alarm_change_disputed=_is_alarm_increase(limited) != _is_alarm_increase(whole),
     )
 
 
 def _is_alarm_increase(comparison: FieldComparison) -> bool:
     change = comparison.alarm_change
     return change is not None and _exceeds_limit(change.points, change.standard_error, MAX_ALARM_INCREASE)
+
+
+def _rank_alarm_change(comparison: FieldComparison) -> int:
+    """Return 2 for a significant rise, 1 for another one beyond the limit, and else 0."""
+    change = comparison.alarm_change
+    return _is_alarm_increase(comparison) + (change is not None and change.points > MAX_ALARM_INCREASE)
 
 
 def _compare_sensors(sample: SampleCounts, is_counted: NDArray[np.bool_]) -> FieldComparison:

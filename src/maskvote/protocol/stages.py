@@ -73,8 +73,8 @@ class FieldComparison(msgspec.Struct, frozen=True):
     reported labelled leak clips. `highest_accuracy_change` is `accuracy_change` without the least favorable
     sensors, as many as could be lying. These four are None in a verdict of maskvote 0.4.0.
 
-    With `is_alarm_change_disputed`, the sample shows no rise beyond the limit unless large districts are
-    capped, which raises the share of any liars in the small ones.
+    With `is_alarm_change_disputed`, the sample shows a rise beyond the limit only with the cap on large
+    districts, which raises the share of any liars in the small ones, or only without it.
     """
 
     sample_size: int
