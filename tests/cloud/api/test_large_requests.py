@@ -76,7 +76,7 @@ def test_command_that_the_worker_decodes_applies_once(tmp_path, monkeypatch):
             ("s1-1", 1_700_000_030, 1_700_000_040, "no_leak"),
         ]
         assert client.get_json("audit")[-1]["arguments"]["sensor_count"] == 2
-        with pytest.raises(InputError, match="belongs to another command"):
+        with pytest.raises(InputError, match=r"belongs to another command.* has committed with other"):
             client.run_command(commands.ImportLabels(["s0-0", "s0-1"], ranges), command_id="import-1")
         with pytest.raises(InputError, match="'absent' is not in the registry"):
             client.run_command(commands.ImportLabels(["s0-0", "absent"], ranges))

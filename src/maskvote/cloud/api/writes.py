@@ -195,7 +195,10 @@ async def _commit_command(
         raise index
     record, expected = node.state.get_record(index), prepared.record
     if record is None or record.command is None or not _is_same_command(record.command, expected):
-        raise InputError(f"command_id {body.command_id!r} belongs to another command, in entry {index}")
+        message = f"command_id {body.command_id!r} belongs to another command, in entry {index}"
+        if record is not None and record.command is not None and record.command.action == expected.action:
+            message += f". That {expected.action} has committed with other arguments; these need a new ID"
+        raise InputError(message)
     is_dispatch = isinstance(body.command, DispatchCommand)
     alarm_ids = node.dispatch.list_changed_alarms(index) if is_dispatch else msgspec.UNSET
     return CommandResult(body.command_id, index, record.version_number, alarm_ids=alarm_ids)
