@@ -12,7 +12,7 @@ from maskvote.cloud.reports.backup_pages import export_pages
 from maskvote.field.nights import AlarmRule, AlarmState, Night
 from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
 from tests.field.alarm_harness import create_batch, get_time_s
-from tests.field.test_release_origins import report_quiet_scores, stage_release
+from tests.field.test_release_origins import report_quiet_scores, roll_back, stage_release
 
 
 @pytest.fixture
@@ -197,3 +197,31 @@ def test_a_closed_alarm_hides_no_later_one_during_a_stage(cluster, outcome, lett
         assert (cluster.get_alarm().state, cluster.get_alarm().status) == (state, "open")
     expected = ["1 leak", "1 clear", f"2 {state}"]
     assert [cluster.list_history(cloud=cloud) for cloud in range(3)] == [expected] * 3
+
+
+@pytest.mark.parametrize(
+    ("earlier", "staged", "rescored", "expected"),
+    [
+        ("", "LLLL", "QQLLL", ["1 leak", "1 clear", "2 leak"]),
+        ("Q", "LLL", "QQLLL", ["1 leak", "1 clear", "2 leak"]),
+        ("LL", "L", "QQLL", ["1 leak"]),
+    ],
+)
+def test_a_stopped_stages_loud_scores_prolong_no_closed_alarm(cluster, earlier, staged, rescored, expected):
+    """The deployed release scores the `earlier` nights, and its loud scores still prevent a later end."""
+    cluster.report_nights(0, "LLL")
+    cluster.close_alarms("0-1", outcome="no_leak")
+    for day, letter in enumerate(earlier, 1):
+        cluster.add_night(day, letter)
+    script, number = cluster.scripts[0], stage_release(cluster)
+    script.release, script.batches[3:] = (
+        number,
+        [create_batch("L", batch.declared_start_s) for batch in script.batches[3:]],
+    )
+    cluster.run_fetch(0, 3)
+    for day, letter in enumerate(staged, 1 + len(earlier)):
+        cluster.add_night(day, letter)
+    roll_back(cluster, cluster.state.release.number)
+    cluster.rescore_nights(0, rescored[:-1])
+    cluster.add_night(len(rescored), rescored[-1])
+    assert cluster.list_history() == expected

@@ -23,15 +23,16 @@ class NightEvaluation(NamedTuple):
     partial_nights: Sequence[PartialNight]
     first_number: int
     rule: AlarmRule
+    undeployed: UndeployedReleases
     read_previous: Callable[[], EarlierScores]
     now_s: int
 
-    def append_events(self, events: list[AlarmEvent], undeployed: UndeployedReleases) -> None:
+    def append_events(self, events: list[AlarmEvent]) -> None:
         """Invariant: a release that was only staged may miss leaks, so it leaves no sensor without its alarm.
 
         Its scores do end an alarm if later nights start the next one, which a closure would otherwise hide.
         """
-        staged_numbers = set(filter(undeployed.has_number, {night.release for night in self.nights}))
+        staged_numbers = set(filter(self.undeployed.has_number, {night.release for night in self.nights}))
         if staged_numbers:
             self._evaluate_nights(candidates := events.copy(), set())
             while len(candidates) > len(events) and candidates[-1].state is AlarmState.CLEAR:
@@ -50,6 +51,8 @@ class NightEvaluation(NamedTuple):
             alarm_changes.evaluate_night(events, nights, rule, self.now_s, is_latest, self.partial_nights)
             if not is_latest and len(events) > event_count and events[-1].state is AlarmState.CLEAR:
                 state = get_latest_event(events[:-1]).state
-                earlier_nights = self.read_previous().find_nights_before(self.nights[stop].number)
+                earlier_nights = self.read_previous().find_nights_before(
+                    self.nights[stop].number, self.undeployed
+                )
                 if alarm_changes.is_end_retroactive(state, nights, earlier_nights, rule):
                     events.pop()
