@@ -107,6 +107,18 @@ def test_a_short_last_night_counts_within_7_days_if_the_sensor_ignores_suspect_b
     assert sensor.list_states() == ["LEAK"]
 
 
+def test_an_import_of_scanned_nights_makes_the_next_one_await_no_clips(tmp_path, monkeypatch):
+    """The first scan reports them, so their import counts them twice."""
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    for hour in (2, 3, 26, 27):
+        sensor.write_clip(hour, "L")
+    sensor.run_wake(30, 32)
+    import_clips([sensor.directory], sensor.directory, True)
+    sensor.run_wake(32, 54)
+    sensor.run_nights(["LL"], first_day=2)
+    assert sensor.list_states() == ["LEAK"]
+
+
 def draw_nights(rng):
     nights, usual = [], "Q"
     for _ in range(22):
