@@ -6,12 +6,15 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from maskvote.cloud.api import field_reads
 from maskvote.cloud.api.barrier import ReportsPendingError
+from maskvote.cloud.api.dashboard.page import render_dashboard
 from maskvote.cloud.dispatch.alarm_list import AlarmList
 from maskvote.cloud.field import update_scheduler
 from maskvote.cloud.state import commands
+from tests.cloud.dashboard.large_fleet import create_overview
 from tests.field.alarm_harness import AlarmCluster
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
@@ -70,3 +73,36 @@ def test_neither_reports_nor_a_sensor_that_cannot_be_derived_block_a_read(cluste
     cluster.scheduler.run_for(25)
     cluster.report_nights(1, "LLL")
     assert cluster.list_alarms().is_current and read_evaluation(cluster).fleet.clip_count == 0
+
+
+def test_alarms_of_a_labelled_sensor_are_not_current_until_another_time_zone_is_derived(cluster):
+    cluster.import_labels(*((sensor, -9, 0, 2) for sensor in range(len(cluster.sensors))))
+    cluster.scheduler.run_for(45)
+    assert cluster.list_alarms().is_current
+    cluster.run_command(commands.Configure(time_zone="Pacific/Auckland"))
+    assert not cluster.list_alarms().is_current
+    cluster.scheduler.run_for(45)
+    assert cluster.list_alarms().is_current
+
+
+def test_alarms_of_a_labelled_sensor_stay_current_after_a_release(cluster):
+    cluster.import_labels((0, -9, 0, 2))
+    cluster.scheduler.run_for(45)
+    cluster.deploy_release()
+    assert cluster.leader.field.monitor.label_lag.has_sensors() and cluster.list_alarms().is_current
+
+
+def test_the_cluster_page_says_when_a_node_with_a_quorum_lacks_alarms(cluster):
+    def render_page(**fields):
+        overview = create_overview()
+        field = replace(overview.field, alarms=replace(cluster.list_alarms(), **fields))
+        assert overview.status.is_current
+        return render_dashboard(replace(overview, field=field))
+
+    cluster.run_command(commands.RevokeSensors([cluster.sensors[0].name]), is_immediate=True)
+    cluster.scheduler.run_for(45)
+    assert 'id="not-current"' not in render_page()
+    cluster.run_command(commands.ReinstateSensors([cluster.sensors[0].name]), is_immediate=True)
+    assert not cluster.list_alarms().leak_count
+    assert 'id="not-current"' in render_page()
+    assert "The alarms of" not in render_page() and "Harbor" in render_page(disconnected_districts=["Harbor"])

@@ -27,9 +27,8 @@ def select_lagging_alarms(state: ClusterState, deriver: SensorDeriver, sensors: 
     has_alarm = history.get_latest_events()["state"][sensors] > 0
     has_alarm |= history.get_latest_events(is_silence=True)["state"][sensors] > 0
     was_revoked = (rows["rule_bin"] == 0) & (rows["peak_bin"] == MAX_BIN)
-    has_other_zone = (rows["settings_id"] > 0) & (rows["settings_id"] != deriver.get_settings_id(False))
-    is_lagging = was_revoked | has_other_zone & (rows["label_entry"] == 0)
-    return np.where(get_alarm_districts(state)[sensors] < 0, has_alarm, is_lagging)
+    has_other_zone = ~np.isin(rows["settings_id"], [0, *deriver.list_zone_settings_ids()])
+    return np.where(get_alarm_districts(state)[sensors] < 0, has_alarm, was_revoked | has_other_zone)
 
 
 def select_lagging_labels(_: ClusterState, deriver: SensorDeriver, sensors: Sensors) -> NDArray[np.bool_]:
