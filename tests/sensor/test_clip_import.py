@@ -50,3 +50,26 @@ def test_one_bad_path_imports_nothing(tmp_path, name, message):
     with pytest.raises(InputError, match=f"{name}.*{message}"):
         import_clips([tmp_path / "good.wav", tmp_path / name], tmp_path / "recordings", False)
     assert not (tmp_path / "recordings").exists()
+
+
+@pytest.mark.parametrize("has_directory", [False, True])
+def test_the_owner_and_group_of_the_recordings_can_read_an_import_of_private_files(tmp_path, has_directory):
+    """The sensor would skip an unreadable clip, and take a clip with an unreadable stamp for a new one."""
+    source, root = tmp_path / "archive" / "night" / "a.wav", tmp_path / "sensor" / "recordings"
+    source.parent.mkdir(parents=True)
+    source.touch(0o600)
+    (directory := root if has_directory else root.parent).mkdir(0o710, parents=True)
+    owner = (4001, 4002) if os.geteuid() == 0 else (os.geteuid(), os.getegid())
+    os.chown(directory, *owner)
+    previous_umask = os.umask(0o077)
+    try:
+        import_clips([tmp_path / "archive"], root, False)
+    finally:
+        os.umask(previous_umask)
+    created = list(directory.rglob("*"))
+    assert {"imported", "night", "a.wav", "a.wav.stamp"} <= {path.name for path in created}
+    for path in created:
+        status = path.stat()
+        assert (status.st_uid, status.st_gid) == owner
+        assert status.st_mode & 0o777 == (0o750 if path.is_dir() else 0o640)
+    assert (source.stat().st_mode & 0o777, directory.stat().st_mode & 0o777) == (0o600, 0o710)

@@ -3,7 +3,9 @@
 import filecmp
 import os
 import shutil
+import stat
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
@@ -25,7 +27,8 @@ def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarm
     """
     source = BatchSource.IMPORT_WITH_ALARMS if raises_alarms else BatchSource.IMPORT
     clips, root = [clip for path in paths for clip in _list_clips(path)], recordings_directory.resolve()
-    later_count = 0
+    later_count, base = 0, next(filter(os.path.exists, (root, *root.parents)))
+    base_status = base.stat()
     try:
         for path, name in clips:
             is_inside = path.parent.resolve().is_relative_to(root)
@@ -33,14 +36,20 @@ def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarm
             if is_inside and is_stamp_of_this_boot(read_stamp(path)):
                 continue
             target.parent.mkdir(parents=True, exist_ok=True)
-            write_file(Path(f"{target}{STAMP_SUFFIX}"), build_import_stamp(path, source))
+            write_file(stamp_path := Path(f"{target}{STAMP_SUFFIX}"), build_import_stamp(path, source))
+            # The sensor must never see the clip with an unreadable stamp, which would date it as a new one.
+            _grant_read_access(stamp_path, base_status)
+            for copied in () if is_inside else (target, *target.parents):
+                if base in copied.parents and copied.exists() and copied.resolve() == copied:
+                    _grant_read_access(copied, base_status)
             if target.exists():  # A new change time makes the sensor read the stamp of a clip that it knows.
                 held_ns, new_ns = target.stat().st_mtime_ns, path.stat().st_mtime_ns
                 os.utime(target, ns=(target.stat().st_atime_ns, min(held_ns, new_ns)))
                 held_s, new_s = (get_clip_time_s(name, time_ns // 10**9) for time_ns in (held_ns, new_ns))
                 later_count += new_s > held_s + MAX_WRITE_PAUSE_S
             else:
-                sync_path(copy := Path(shutil.copy2(path, f"{target}.part")))
+                _grant_read_access(copy := Path(shutil.copy2(path, f"{target}.part")), base_status)
+                sync_path(copy)
                 sync_path(copy.rename(target).parent)
     except OSError as error:
         raise InputError(f"cannot import {path} into {root}: {error.strerror}") from error
@@ -51,6 +60,27 @@ def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarm
             later_count,
         )
     return len(clips)
+
+
+def _grant_read_access(path: Path, directory_status: os.stat_result) -> None:
+    """Give this user's `path` the owner and group of the recordings directory, and let both read it.
+
+    If root owns that directory, the sensor's user may be neither, so other users get their access to it.
+    """
+    if path.is_symlink() or (status := path.lstat()).st_uid != os.geteuid():
+        return
+    mode = 0o440 | (directory_status.st_mode & stat.S_IROTH if directory_status.st_uid == 0 else 0)
+    mode |= mode >> 2 if stat.S_ISDIR(status.st_mode) else 0
+    descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+    try:
+        with suppress(OSError):  # FAT has no owners, and a user can only assign a group of its own.
+            os.fchown(
+                descriptor, directory_status.st_uid if status.st_uid == 0 else -1, directory_status.st_gid
+            )
+        with suppress(OSError):  # FAT has no modes either.
+            os.fchmod(descriptor, stat.S_IMODE(os.fstat(descriptor).st_mode) | mode)
+    finally:
+        os.close(descriptor)
 
 
 def _list_clips(path: Path) -> list[tuple[Path, str]]:
