@@ -5,6 +5,7 @@ import pytest
 from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.field.alarm_history import EVENT_TABLE
 from maskvote.cloud.rounds.proposer import NotLeaderError
+from maskvote.cloud.state import commands
 from maskvote.gateway import report_queue
 from tests.field.alarm_harness import AlarmCluster
 from tests.reports import test_catch_up as catch_up
@@ -51,3 +52,19 @@ def test_a_copying_node_lists_alarms_only_with_a_current_peers_events(monkeypatc
     else:
         with pytest.raises(NotLeaderError):
             reader.require_synchronization()
+
+
+def test_a_wiped_node_gives_its_peers_cause_for_an_enrolled_sensor_without_contact():
+    cluster = AlarmCluster()
+    cluster.run_command(commands.EnrollSensors(["new"], ["district-0"]), is_immediate=True)
+    cluster.scheduler.run_for(12)
+    cluster.set_time(3)
+
+    def list_notes(cloud):
+        return [row.note for row in cluster.list_alarms(cloud).alarms if row.sensor_id == "new"]
+
+    cluster.wait_for(lambda: list_notes(0))
+    cluster.clouds[2].restore_disk({})
+    cluster.clouds[2].boot()
+    cluster.wait_for(lambda: cluster.get_node(2).field.monitor.is_ready)
+    assert list_notes(2) == list_notes(0) == ["no radio contact"]

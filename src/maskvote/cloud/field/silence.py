@@ -36,6 +36,8 @@ def compute_silence(
     is_unreachable = contact_deadlines_s <= now_s
     causes = np.where(summaries["lacks_scores"], Cause.NO_SCORES, Cause.NO_RECORDINGS)
     causes[summaries["lacks_reports"] | (summaries["settings_id"] == 0)] = Cause.NO_REPORTS
+    # A node with an empty disk counts the timeout from its own start, while a peer's alarm is open already.
+    causes[(contacts_s == 0) & (nights == 0)] = Cause.NO_CONTACT
     return Silence(
         np.minimum(contact_deadlines_s, scores_s + SCORE_TIMEOUT_S),
         np.where(is_unreachable, contacts_s, scores_s),
