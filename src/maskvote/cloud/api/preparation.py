@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, nullcontext
 from functools import partial
-from typing import NamedTuple, NoReturn, TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -16,6 +16,7 @@ from maskvote.cloud.commands.apply import (
     build_command_record,
 )
 from maskvote.cloud.commands.fleet import get_sensor_indexes, prepare_sensor_indexes
+from maskvote.cloud.commands.import_rebase import PreparedImport, prepare_import, rebase_import
 from maskvote.cloud.commands.label_import import (
     apply_date_limits,
     build_import_parts,
@@ -29,7 +30,7 @@ from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.command_index import find_command_index
 from maskvote.cloud.state.operators import Operator
-from maskvote.cloud.state.precomputation import precompute_result
+from maskvote.cloud.state.precomputation import compute_from_snapshot, precompute_result
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.field_messages import Rows
@@ -74,9 +75,14 @@ def decode_large_command(body: bytes, operator: Operator, names_part: bytes) -> 
     return _convert_request(decode_json(body, commands.CommandRequest), operator, indexes)
 
 
-def _defer_import(_: ClusterState) -> NoReturn:
-    """Resolving it again would block the event loop for seconds. The client repeats the request."""
-    raise NotLeaderError("an earlier import has committed while this one was prepared")
+def _build_prepared_import(prepared: PreparedImport, state: ClusterState) -> Parts:
+    """Resolving all of it again would block the event loop for seconds, so the client repeats the request."""
+    if (resolved := rebase_import(state, prepared)) is None:
+        raise NotLeaderError(
+            "an earlier import, or closures at sensors with many labels, have committed while this import "
+            "was prepared"
+        )
+    return build_import_parts(state, resolved)
 
 
 class CommandPreparer:
@@ -123,8 +129,10 @@ class CommandPreparer:
         build_parts = partial(build_command_parts, anchor=self._anchor, command=command)
         if decoded.label_rows is not None:
             resolve = partial(resolve_import, rows=decoded.label_rows, names=state.sensor_names)
-            get_import = await precompute_result(state, resolve, _defer_import) if is_new else resolve
-            return lambda current: build_import_parts(current, get_import(current))
+            if not is_new:
+                return lambda current: build_import_parts(current, resolve(current))
+            prepare = partial(prepare_import, rows=decoded.label_rows, resolve=resolve)
+            return partial(_build_prepared_import, await compute_from_snapshot(state, prepare))
         if is_new and (
             hasattr(command, "sensors") or isinstance(command, commands.AddTrusted | commands.Retrain)
         ):

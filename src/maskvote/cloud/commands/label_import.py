@@ -129,7 +129,7 @@ def resolve_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
     max_count = len(ranges) + added_count + 2 * np.count_nonzero(~is_replaced)
     if not (is_compaction_due or is_over_limit or (added_count > 0 and max_count > MAX_LABEL_COUNT)):
         return resolved
-    ranges = _join_rows(ranges, resolve_labels(held.compress(~is_replaced)))
+    ranges = join_rows(ranges, resolve_labels(held.compress(~is_replaced)))
     if added_count > 0 and len(ranges) + added_count > MAX_LABEL_COUNT:
         raise InputError(
             f"{added_count} more label ranges would exceed the limit of {MAX_LABEL_COUNT}; withdraw old ones"
@@ -152,7 +152,7 @@ def _apply_rows(rows: Rows, ranges: Rows, names: list[str]) -> tuple[ResolvedImp
     )
     near = ranges.compress(is_near)
     changes = find_label_changes(near, rows.take(np.argsort(rows["sensor"], kind="stable")))
-    result = _join_rows(ranges.compress(~is_near), resolve_labels(_join_rows(near, changes)))
+    result = join_rows(ranges.compress(~is_near), resolve_labels(join_rows(near, changes)))
     if (counts := np.bincount(result["sensor"], minlength=1)).max() > MAX_SENSOR_LABEL_COUNT:
         raise InputError(
             f"sensor {names[counts.argmax()]!r} would have {counts.max()} label ranges, "
@@ -163,6 +163,6 @@ def _apply_rows(rows: Rows, ranges: Rows, names: list[str]) -> tuple[ResolvedImp
     )
 
 
-def _join_rows(first: Rows, second: Rows) -> Rows:
+def join_rows(first: Rows, second: Rows) -> Rows:
     """NumPy would copy the rows field by field."""
-    return np.concatenate([first.view(np.uint8), second.view(np.uint8)]).view(LABEL_ROW)
+    return np.concatenate([first.view(np.uint8), second.view(np.uint8)]).view(first.dtype)

@@ -32,15 +32,17 @@ class _RecordingLog:
         return self._view.hashes[name]
 
 
+async def compute_from_snapshot(state: ClusterState, compute: Callable[[ClusterState], ResultT]) -> ResultT:
+    """Run `compute` in a thread, on the parts that are committed now."""
+    return await asyncio.to_thread(compute, state.copy_with_log(cast(QuorumLog, _RecordingLog(state.log))))
+
+
 async def precompute_result(
-    state: ClusterState,
-    compute: Callable[[ClusterState], ResultT],
-    handle_change: Callable[[ClusterState], ResultT] | None = None,
+    state: ClusterState, compute: Callable[[ClusterState], ResultT]
 ) -> Callable[[ClusterState], ResultT]:
     """Return an equivalent of `compute` that costs nothing unless a part that it read has changed since.
 
-    `compute` may read parts, but neither entries nor the log's indexes. After such a change,
-    `handle_change` runs in its place, if that is given.
+    `compute` may read parts, but neither entries nor the log's indexes.
     """
     log = _RecordingLog(state.log)
     outcome: ResultT | InputError
@@ -52,7 +54,7 @@ async def precompute_result(
     def get_result(current: ClusterState) -> ResultT:
         hashes = current.log.get_part_view().hashes
         if any(hashes.get(name) != part_hash for name, part_hash in log.read_hashes.items()):
-            return (handle_change or compute)(current)
+            return compute(current)
         if isinstance(outcome, InputError):
             raise outcome
         return outcome
