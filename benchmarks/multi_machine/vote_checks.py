@@ -215,11 +215,20 @@ def list_rounds(record):
 
 
 def check_cohort_sizes(record):
-    """The invited count, on which the turnout rule rests, and the votes follow the configured cohort."""
-    violations = []
+    """The invited count, on which the turnout rule rests, and the votes follow the configured cohort.
+
+    In a round that waits for sleeping sensors, every invited one has the time to vote.
+    """
+    violations, versions = [], record.get_version_entries()
     for state, entry in list_rounds(record):
         vote_count, invited_count = len(list_counted_sensors(entry)), entry.round.invited_count
-        is_large = max(invited_count / MAX_INVITED_SHARE, vote_count / MAX_VOTE_SHARE) > state.cohort_size
+        start, period_s = (
+            versions[state.version_number],
+            state.settings.get("round_period_s", record.period_s),
+        )
+        has_waited = start.version.deadline_s - start.time_s > 2 * period_s
+        max_vote_share = MAX_INVITED_SHARE if has_waited else MAX_VOTE_SHARE
+        is_large = max(invited_count / MAX_INVITED_SHARE, vote_count / max_vote_share) > state.cohort_size
         is_small = invited_count < MIN_INVITED_SHARE * state.cohort_size
         if entry.format > 1 and (is_small or (is_large and not entry.round.was_delayed)):
             violations.append(

@@ -660,6 +660,18 @@ def test_node_may_exit_only_after_a_fault_of_its_own_disk(status, faults, is_val
     assert bool(progress_checks.check_no_node_crashed(record)) != is_valid
 
 
+@pytest.mark.parametrize(
+    ("deadline_s", "invited_count", "is_valid"), [(20, 5, False), (500, 5, True), (500, 8, False)]
+)
+def test_all_invited_sensors_may_vote_only_in_a_round_that_waits(deadline_s, invited_count, is_valid):
+    """Round 2 starts at 10 s, and has five votes for a cohort of 3."""
+    record = create_record()
+    record.cohort_size = 3
+    set_entry(1, version=replace(VERSIONS[1], deadline_s=deadline_s))(record)
+    set_round(4, invited_count=invited_count)(record)
+    assert bool(vote_checks.check_cohort_sizes(record)) != is_valid
+
+
 @pytest.mark.parametrize(("first_datagram_s", "is_stall"), [(25, True), (30, False)])
 def test_stall_starts_with_the_first_datagram(first_datagram_s, is_stall):
     record = create_record()
