@@ -1,10 +1,15 @@
-# Alarms, labels and backups are late during a replay (open)
+# Leaks from before a restore wait for the replay (open)
 
-**Found by** the independent record of clients on separate machines, and an independent test of backups.
+**Found by** the independent record of clients on separate machines.
 
-**Symptom.** With 8,000 sensors, three alarm lists in the 30 s after a restore lacked 181, 19 and 16 due leaks. They were marked as not current. For 70 s, 89 wakes lacked their labels.
-Separately, `backup --timeout-s 10` during a replay calls all three nodes unreachable.
+**Symptom.** With 8,000 sensors, three alarm lists in the 30 s after a restore lacked 181, 19 and 16 due leaks. They were marked as not current.
 
-**Cause.** The first two were not traced, and probably are the replay's own duration. For the last, a node holds the request for 5 s while it waits for the replay, and the client allows each node half of its timeout.
+**Cause.** [The trace](../multi-machine.md#the-second-run) found a power loss of 11 s, and a replay of 11 to 15 s in the largest district. A replay has one upload of 32 reports per round trip.
+Sensors with an alarm get at most 16 of them, in turns with labelled ones, and each sensor's reports go in order. Only a report that arrives during the replay uses the urgent upload.
 
-**Not fixed.** No fix was tried, and no test shows them yet.
+**Not fixed.** Sending the earlier leaks in urgent uploads would put every gateway's old alarms ahead of new ones, which is why [the design](../report-backlog.md) rejected it. It was not tried again.
+Such lists are now [always marked](alarms-current-during-replay.md) once a gateway has announced its replay.
+
+The same run's late labels have [another cause](labels-late-after-restart.md), and `backup`'s short timeout is [fixed](backup-timeout-ends-nodes-wait.md).
+
+**Tests.** In `tests/reports/test_replay_delays.py`, a new leak overtakes such a replay. In the expected failure, 150 leaks of one gateway have a round trip of 200 ms, and some are incomplete after 10 s.

@@ -1,0 +1,43 @@
+"""How long leaks wait for a large district's replay after a restore, on the simulated clock."""
+
+import pytest
+
+from tests.reports.report_harness import ReportCluster, create_report
+from tests.reports.test_restored_reports import RestoredCluster
+
+LEAKING_SENSORS, REPORT_COUNT = range(0, 450, 3), 10  # Gateway 0 serves every third sensor.
+MAX_LISTING_DELAY_S = 10
+
+
+class ReplayingCluster(RestoredCluster):
+    """The backup lacks all reports of LEAKING_SENSORS, and the backhaul's round trip is 200 ms."""
+
+    def __init__(self):
+        ReportCluster.__init__(self, sensor_count=LEAKING_SENSORS.stop + 1)
+        self.save_backup()
+        for number in range(REPORT_COUNT):
+            for sensor in LEAKING_SENSORS:
+                self.submit_report(create_report(number, score_bin=255), sensor)
+        self.backhaul.min_delay_s = self.backhaul.max_delay_s = 0.1
+        self.lose_cloud_disks()
+        self.stage_pages()
+        self.commit_restore()
+        self.wait_for_restore()
+
+    def list_incomplete_sensors(self):
+        return [sensor for sensor in LEAKING_SENSORS if len(self.list_numbers(0, sensor)) < REPORT_COUNT]
+
+
+def test_a_new_leak_overtakes_the_replay_of_earlier_leaks():
+    cluster = ReplayingCluster()
+    cluster.scheduler.run_for(2)
+    cluster.submit_report(create_report(0, 3, score_bin=255), LEAKING_SENSORS.stop)
+    cluster.wait_for_numbers(range(3), LEAKING_SENSORS.stop, MAX_LISTING_DELAY_S)
+    assert len(cluster.list_incomplete_sensors()) > len(LEAKING_SENSORS) / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/replay-delays-after-restore.md")
+def test_a_replay_delivers_a_large_districts_leaks_within_10_s():
+    cluster = ReplayingCluster()
+    cluster.scheduler.run_for(MAX_LISTING_DELAY_S)
+    assert cluster.list_incomplete_sensors() == []
