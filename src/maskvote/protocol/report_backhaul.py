@@ -52,10 +52,11 @@ class ClockReply(_Message, frozen=True, tag=101):
     time_s: _Uint32
 
 
-class TokenKey(_Message, frozen=True, tag=102):
-    """The key of the sender's time tokens."""
+class TokenKey(_Message, frozen=True, tag=102, omit_defaults=True):
+    """The key of the sender's time tokens. `replacement_times_s` is by the key of a replaced cloud node."""
 
     key: bytes
+    replacement_times_s: dict[_Identifier, _Uint32] = {}
 
 
 class TimeToken(_Message, frozen=True, tag=103):

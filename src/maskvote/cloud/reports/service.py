@@ -152,7 +152,7 @@ class ReportService:
         role, index = parse_node_name(peer)
         self.clock.handle_connect(peer)
         if role == "cloud":
-            self._host.send(peer, messages.TokenKey(self._tokens.own_key))
+            self._host.send(peer, self._tokens.create_message())
             self._anti_entropy.handle_connect(peer)
             self.catch_up.handle_connect(peer)
         else:
@@ -189,7 +189,8 @@ class ReportService:
             case messages.ClockProofRequest():
                 self._host.send(peer, self._build_clock_proof(message))
             case messages.TokenKey():
-                self._tokens.set_key(index, message.key)
+                if self._tokens.add_peer_keys(index, message, self.clock.get_time_s()):
+                    self._host.send(peer, self._tokens.create_message())
             case _ if isinstance(message, messages.CatchUpMessage):
                 self.catch_up.handle_message(peer, message)
                 self._update_copy_state()
