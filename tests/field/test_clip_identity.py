@@ -314,9 +314,7 @@ def import_clips_of_three_nights(directory, monkeypatch, letters, imported, is_s
     import_clips(clips, sensor.directory, True)
     for hour in (66, 71):
         sensor.run_wake(hour, hour + 5)
-    sensor.cluster.scheduler.run_for(6)
-    journals = sensor.cluster.clouds[0].node.reports.read_journals(0)
-    return [date_journal(journal, load_calendar(), convert_hour(72)) for journal in journals]
+    return read_journals(sensor, 72)
 
 
 def summarize_nights(journals):
@@ -331,10 +329,48 @@ def test_an_import_of_some_scanned_clips_changes_no_evaluated_count(tmp_path, mo
     assert sum(stored.batch.clip_count for group in groups.values() for stored, _ in group) == 36
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_an_import_of_some_scanned_clips_changes_no_night(tmp_path, monkeypatch):
-    journals = import_clips_of_three_nights(tmp_path, monkeypatch, "QQQLLLLLQQQQ", slice(2, 9))
+@pytest.mark.parametrize("imported", [slice(2, 9), slice(0, 12), slice(5, 6)])
+def test_an_import_of_some_scanned_clips_changes_no_night(tmp_path, monkeypatch, imported):
+    journals = import_clips_of_three_nights(tmp_path, monkeypatch, "QQQLLLLLQQQQ", imported)
     assert summarize_nights(journals) == [(12, False)] * 3
+
+
+def read_journals(sensor, hour):
+    sensor.cluster.scheduler.run_for(6)
+    journals = sensor.cluster.clouds[0].node.reports.read_journals(0)
+    return [date_journal(journal, load_calendar(), convert_hour(hour)) for journal in journals]
+
+
+@pytest.mark.parametrize("is_journal_replaced", [False, True])
+def test_an_import_counts_clips_that_a_scan_found_after_their_night(
+    tmp_path, monkeypatch, is_journal_replaced
+):
+    """The copies appear in a sleep that ends early, so their file times lie within the planned one."""
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_wake(-12, 8)
+    own = sensor.write_clip(2, "Q")
+    sensor.run_wake(8, 32)
+    copies = [sensor.write_clip(hour, "L") for hour in (3, 4)]
+    sensor.run_wake(13, 14)
+    import_clips([own, *copies], sensor.directory, True)
+    sensor.run_wake(14, 15)
+    if is_journal_replaced:
+        sensor.machine.boot()
+        sensor.machine.node.reporter.replace_journal("the test")
+    for hour in (15, 16):
+        sensor.run_wake(hour, hour + 1)
+    assert summarize_nights(read_journals(sensor, 17))[0] == (3, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_an_import_of_a_first_scans_clips_changes_no_night(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    clips = [sensor.write_clip(hour, letter) for hour, letter in enumerate("QQQLL")]
+    sensor.run_wake(8, 9)
+    import_clips(clips[3:], sensor.directory, True)
+    for hour in (9, 10):
+        sensor.run_wake(hour, hour + 1)
+    assert summarize_nights(read_journals(sensor, 11)) == [(5, False)]
 
 
 def test_imported_clips_between_scanned_ones_count_in_their_nights(tmp_path, monkeypatch):

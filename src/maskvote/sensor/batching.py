@@ -1,6 +1,6 @@
 """Groups clips into batches, and summarizes their scores. All arithmetic is on integers."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -19,6 +19,7 @@ from maskvote.protocol.reports import (
 # A batch is closed this long after its start, so a night's clips share one.
 OPEN_BATCH_MINUTES = 240
 SPAN_S = 6 * 3600  # the longest span of a batch's file times
+MAX_FILE_DELAY_S = 600  # A file appears after the time in its name.
 
 
 class Arrival(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -61,6 +62,21 @@ def build_batch(arrivals: Sequence[Arrival]) -> Batch:
     last_s += (first_s - last_s) % SPAN_UNIT_S
     return Batch(
         first.source, first.start, last.end, len(arrivals), first_s, last_s, clock_minutes=last.clock_minutes
+    )
+
+
+def is_dated_by_file_times(batch: Batch, earlier_batches: Iterable[Batch]) -> bool:
+    """Whether the scanned `batch` has file times between its two scans, by which the cloud then dates it.
+
+    The stamps overstate a sleep that has ended early, so the clock's readings in `earlier_batches` count too.
+    """
+    if batch.source != BatchSource.FILE_TIMES or batch.start == UNKNOWN_STAMP:
+        return False
+    readings = (other.clock_minutes for other in earlier_batches if other.end <= batch.start)
+    start_minutes = max([batch.clock_minutes - (batch.end.minutes - batch.start.minutes), *readings])
+    return (
+        60 * start_minutes - MAX_FILE_DELAY_S <= batch.declared_start_s
+        and batch.declared_end_s <= 60 * batch.clock_minutes + MAX_FILE_DELAY_S
     )
 
 

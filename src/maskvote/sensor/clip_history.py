@@ -54,6 +54,7 @@ MAX_VOTED_CLIP_COUNT = 4096
 # Deleted clips are kept while their batch would be scored again, within these counts.
 MIN_KEPT_CLIP_COUNT, MAX_KEPT_CLIP_COUNT = 8 * HISTORY_LENGTH, 32768
 DELETION_GRACE_MINUTES = 14 * DAY_MINUTES  # A missing file may be on a disk that is not mounted.
+MAX_COMPARED_BATCH_COUNT = 64  # earlier batches, whose clock readings bound a scan
 MAX_EARLY_BATCH_COUNT, EARLY_BATCH_WINDOW_MINUTES = 4, 720
 
 
@@ -227,10 +228,25 @@ class ClipHistory:
 
     def _get_arrival(self, record: ClipRecord) -> Arrival:
         """The stamps of an earlier journal date nothing in this one."""
+        if record.arrival.source == BatchSource.IMPORT_WITH_ALARMS and self._is_counted_by_scan(record):
+            return replace(record.arrival, source=BatchSource.IMPORT)
         if record.journal_id == self._journal.journal_id or record.arrival.source >= BatchSource.IMPORT:
             return record.arrival
         now = self._journal.get_stamp()
         return self._create_arrival(BatchSource.FILE_TIMES, now, UNKNOWN_STAMP, record.arrival.time_s)
+
+    def _is_counted_by_scan(self, record: ClipRecord) -> bool:
+        """Whether a scanned batch already counts this imported clip for the alarms, at the same file time."""
+        journal, number = self._journal, record.earlier_batch_number
+        entry = (
+            None if number is None or record.journal_id != journal.journal_id else journal.get_entry(number)
+        )
+        if number is None or entry is None or entry.batch.score_bin == NO_SCORE_BIN:
+            return False
+        batch, stop = entry.batch, number - journal.first_number
+        earlier = (item.batch for item in journal.entries[max(0, stop - MAX_COMPARED_BATCH_COUNT) : stop])
+        is_same_time = batch.declared_start_s <= record.arrival.time_s <= batch.declared_end_s
+        return is_same_time and batching.is_dated_by_file_times(batch, earlier)
 
     def _is_batch_due(self, first: Arrival, batch: Batch) -> bool:
         """A batch that could start an alarm closes at once, unless many have closed recently."""
