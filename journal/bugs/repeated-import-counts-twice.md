@@ -13,8 +13,13 @@ A scanned batch must keep its score for the alarms, and new batches with old sta
 and 7 imported clips of 12 raised a false alarm. The cloud now compares whole runs of overlapping batches.
 
 **Doing that for the alarms hid a leak, and was undone.** Another test imported five loud clips that no scan had seen, from between scanned ones. The night then had 7 clips of 12, and no alarm.
-The cloud gets the same batches in both cases, and only the sensor knows which clips repeat, so a fix needs the report to say so. The false alarm stays open, and `evaluate` omits such distinct clips.
+The cloud gets the same batches in both cases, and only the sensor knows which clips repeat, so the cloud cannot fix it. `evaluate` still omits such distinct clips.
+
+**The sensor's fix.** It reports an imported clip without `--alarms` if a scanned batch of its journal already counts it, and that batch's file times lie between its two scans. The cloud then dates both alike, so the import adds nothing to the night.
+Doing so for every scanned clip would hide a leak, since an import is the remedy for copies that a scan has misdated. For the same reason the window is the shorter of that by the stamps and that by the clock's last reading.
+Withdrawing the scanned batch would need new batches with old stamps. The tester's partial import now gives three nights of 12 clips and no alarm, and the distinct clips still raise theirs.
+Clips of a first scan, late copies, and clips from before a start that was later than planned still count twice. A fix for those needs a flag in the report.
 
 **Cost.** Two different recordings with the same file times, one scanned and one imported later, count as one. A withdrawn batch's clips whose features were already dropped no longer count.
 
-**Test.** `scanned_clips_changes_no_night` is expected to fail. `scanned_clips_changes_no_evaluated_count`, `between_scanned_ones`, `test_a_second_import_with_alarms_reports_each_clip_once`, `test_evaluate_counts_a_clip_once_after_further_imports`.
+**Test.** `first_scans_clips_changes_no_night` is expected to fail. `scanned_clips_changes_no_night`, `found_after_their_night`, `scanned_clips_changes_no_evaluated_count`, `between_scanned_ones`, `test_a_second_import_with_alarms_reports_each_clip_once`, `test_evaluate_counts_a_clip_once_after_further_imports`.
