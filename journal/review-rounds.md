@@ -244,6 +244,15 @@ Not tried: the districts of the trusted clips as an input, with which the cloud 
 In each round the attackers lie about one standard deviation from the honest votes, on the side that benefits the trusted clips. They lose 0.4% of their weight, and honest sensors 27%.
 A second history in which version 0's verdicts are true has the same inputs, but by our estimate one model can serve both.
 
+A later attempt scored releases on seeds 1 to 4. None of its changes lowered the worst loss:
+
+| Change | Attack-free | Mean loss (worst) |
+|---|---|---|
+| None | 88.4 | 2.4 (3.4) |
+| No vote of the shared clips in review rounds | 88.3 | 2.3 (5.0) |
+| Penalizing only as many sensors as can attack | 88.6 | 2.3 (4.0) |
+| A floor of up to the whole weight for low reputations | 88.1 | 2.0 (4.1) |
+
 ### On unused seeds
 
 [Robustness](../docs/reference/robustness.md#few-labels) has the results. On seeds 3021 and 3022, the bound lowered the attack-free release of five fleets with 60 clips from 86.9 to 85.9, so part of their smaller loss is no gain.

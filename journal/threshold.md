@@ -164,3 +164,4 @@ Releases of 400 sensors with 400 trusted clips, in process, on seeds 4001 to 400
 | `utility` | 82.0, 82.8, 81.8 | 84.1, 84.8, 85.3 | `min_max` and `hide_leaks` from the smallest districts | 84.4, 84.5, 85.3 |
 
 An independent test then ran 42 of the attack grid's 126 cases on seed 4001, which lost at most 0.9 points. It also found that [statistics just under 1](bugs/statistics-below-the-discount.md) evaded the discount.
+After that fix, all 126 cases on seed 4002 lost 0.2 points on average, and at most 1.7. No release was withheld.
