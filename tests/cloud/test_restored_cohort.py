@@ -78,10 +78,12 @@ def test_a_restored_schedule_waits_although_the_gateways_are_wiped_too():
     assert cluster.state.open_round.wait_s >= cluster.state.cohort.plan.max_sleep_s
 
 
-@pytest.mark.parametrize("restarts_gateways", [False, True])
-def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain(restarts_gateways):
+@pytest.mark.parametrize("fault", [None, "restarted_gateways", "outdated_gateways", "late_restore"])
+def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain(fault):
     cluster = create_cohort_cluster()
     backup = cluster.take_backup()
+    for gateway in cluster.gateways[:2] * (fault == "outdated_gateways"):
+        gateway.kill()
     cluster.run_command(commands.Configure(rounds=1), is_immediate=True)
     cluster.wait_until(lambda: "the release is pending" if cluster.state.release_jobs else None, 60)
     cluster.run_command(commands.Configure(rounds=1000), is_immediate=True)
@@ -89,13 +91,14 @@ def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain(restarts_gateways)
     cluster.scheduler.run_for(1)
     if cluster.state.open_round.wait_s < 10 * PERIOD_S:
         pytest.fail("retrain does not wait")
-    lost_deadline_s, start_s = cluster.state.version.deadline_s, cluster.scheduler.now_s
-    for gateway in cluster.gateways * restarts_gateways:
+    lost_deadline_s = cluster.state.version.deadline_s
+    for gateway in cluster.gateways * (fault == "restarted_gateways"):
         gateway.kill()
-    restore_after_disk_loss(cluster, backup)
+    if fault == "outdated_gateways":
+        cluster.gateways[2].restore_disk({})
+    restore_after_disk_loss(cluster, backup, delay_s=40 * (fault == "late_restore"))
     assert cluster.state.open_round.wait_s > 0
-    restore_duration_s = cluster.scheduler.now_s - start_s
-    assert 0 <= cluster.state.version.deadline_s - lost_deadline_s <= PERIOD_S + restore_duration_s
+    assert 0 <= cluster.state.version.deadline_s - lost_deadline_s <= 2 * PERIOD_S
     require_full_turnout(cluster)
 
 

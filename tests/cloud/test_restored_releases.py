@@ -21,10 +21,12 @@ from tests.cloud.test_releases import ScriptedGate, end_training, finish_schedul
 from tests.simulation.deterministic.scenarios import wait_until
 
 
-def restore_after_disk_loss(cluster, backup):
+def restore_after_disk_loss(cluster, backup, delay_s=0):
     for cloud in cluster.clouds:
         cloud.restore_disk({})
     cluster.boot_machines()
+    if delay_s:
+        cluster.scheduler.run_for(delay_s)
     operator = OperatorClient(cluster)
     operator.submit_command(commands.RecordRecovery(0), backup=backup)
     wait_until(cluster, lambda: not operator.pending, "the restore")

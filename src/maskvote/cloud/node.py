@@ -298,8 +298,7 @@ class CloudNode:
             case messages.RoundSchedule():
                 self._publisher.handle_schedule(index, message)
             case messages.GatewayState():
-                self.recoverer.cohort_positions.setdefault(index, message.cohort_position)
-                self.recoverer.max_sleeps_s[index] = message.max_sleep_s
+                self.recoverer.record_gateway_state(index, message)
                 self._publisher.handle_state(index, message)
                 self.revocations.update_gateway(index)
                 self._adopter.request_releases([self._publisher.sessions[index]])

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from maskvote.protocol.field_messages import MIN_LABEL_START
 from maskvote.sensor.batching import Arrival
 from maskvote.sensor.local_clips import ClipFile, compute_row_key
 from maskvote.sensor.stamp_files import is_capture_stamp
@@ -145,14 +146,17 @@ def is_stamp_stale(earlier: ClipRecord, file: ClipFile, stamp: bytes) -> bool:
 def is_date_corrected(imported: ClipRecord, file: ClipFile) -> bool:
     """Whether `file`, which has the audio of `imported`, dates it better.
 
-    A date in a name is deliberate. Copying only advances a modification time, so only an earlier one is.
+    A modification time replaces no date that a name has given.
     """
-    held = imported.file
-    if file.time_s in (held.time_s, imported.arrival.time_s):
-        return False
-    is_dated_by_modification = _is_undated(held) and held.time_s == imported.arrival.time_s
-    is_earlier = file.time_s < held.time_s - MAX_WRITE_PAUSE_S
-    return not _is_undated(file) or (is_dated_by_modification and is_earlier)
+    held, held_s = imported.file, imported.arrival.time_s
+    can_replace = not _is_undated(file) or (_is_undated(held) and held.time_s == held_s)
+    return can_replace and is_time_better(held_s, file.time_s)
+
+
+def is_time_better(held_s: int, new_s: int) -> bool:
+    """A recording precedes its copies and exports, so the earliest time wins, unless a clock was not set."""
+    min_s = MIN_LABEL_START.timestamp()
+    return new_s >= min_s and (new_s < held_s - MAX_WRITE_PAUSE_S or held_s < min_s)
 
 
 def _is_undated(file: ClipFile) -> bool:

@@ -26,9 +26,16 @@ from maskvote.training.cohort import (
 
 
 def describe_lost_plan(
-    state: ClusterState, positions: Mapping[int, CohortPosition | None], max_sleeps_s: Mapping[int, float]
+    state: ClusterState,
+    positions: Mapping[int, CohortPosition | None],
+    max_sleeps_s: Mapping[int, float],
+    remaining_s: Mapping[int, float],
 ) -> LostPlan:
-    """`state` is the backup's. A gateway with an empty disk has 0 in `max_sleeps_s`, and knows nothing."""
+    """`state` is the backup's. A gateway with an empty disk has 0 in `max_sleeps_s`, and knows nothing.
+
+    `remaining_s` has the time to each gateway's deadline. The latest counts, since a quorum may have only one
+    current gateway. A liar can thus delay a restored schedule, by at most one longest sleep.
+    """
     sleeps_s = {gateway: sleep_s for gateway, sleep_s in max_sleeps_s.items() if sleep_s}
     if not sleeps_s:
         return LostPlan(is_idle=True)  # Nothing shows that the sensors are awake.
@@ -41,7 +48,7 @@ def describe_lost_plan(
         max_sleep_s,
         round_count=max(0, step - inputs.step),
         has_other_cohort=inputs._replace(step=step).is_review != inputs.is_review,
-        remaining_s=median_low(position.remaining_s for position in known),
+        remaining_s=max(remaining_s[gateway] for gateway in sleeps_s),
     )
 
 

@@ -30,7 +30,7 @@ from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.reader import LogReader
 from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.errors import InputError, StalledError
-from maskvote.protocol.backhaul_messages import CohortPosition, RestoreNotice
+from maskvote.protocol.backhaul_messages import CohortPosition, GatewayState, RestoreNotice
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.incarnations import Incarnation, IncarnationRequiredError
@@ -89,6 +89,7 @@ class Recoverer:
         self.request_peers: set[str] = set()  # with a session since the latest request started
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
         self.max_sleeps_s: dict[int, float] = {}  # GatewayState.max_sleep_s, by connected gateway
+        self._deadlines_s: dict[int, float] = {}  # of each position's round, on the duration clock
 
     def submit_request(
         self,
@@ -218,6 +219,14 @@ class Recoverer:
     def find_entry_index(self, command_id: str) -> int | None:
         return find_command_index(self._state, command_id)
 
+    def record_gateway_state(self, gateway: int, message: GatewayState) -> None:
+        """Only a session's first state has a position."""
+        self.max_sleeps_s[gateway] = message.max_sleep_s
+        if gateway not in self.cohort_positions:
+            position = self.cohort_positions[gateway] = message.cohort_position
+            remaining_s = 0 if position is None else position.remaining_s
+            self._deadlines_s[gateway] = self._host.duration_clock.get_time_s() + remaining_s
+
     def _await_second_node(self, index: int, deadline_s: float, on_done: DoneCallback) -> None:
         """No ordinary ballot could recover the entry, so a second node must know that it is committed."""
         if max(self._log.get_peer_commit_indexes().values(), default=0) >= index:
@@ -269,7 +278,9 @@ class Recoverer:
         record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
         change = build_command_change(state, self._anchor, operator, request, now_s, True, prepared)
-        lost_plan = describe_lost_plan(state, self.cohort_positions, self.max_sleeps_s)
+        uptime_s = self._host.duration_clock.get_time_s()
+        remaining_s = {gateway: deadline_s - uptime_s for gateway, deadline_s in self._deadlines_s.items()}
+        lost_plan = describe_lost_plan(state, self.cohort_positions, self.max_sleeps_s, remaining_s)
         version_parts = build_version_change(
             state, state.learning, now_s, has_release=True, lost_plan=lost_plan
         ).parts

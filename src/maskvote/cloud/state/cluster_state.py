@@ -459,7 +459,7 @@ class LostPlan(NamedTuple):
 
     The fleet was `round_count` rounds ahead of the backup. With `is_idle`, it had no open round.
     With `has_other_cohort`, either the fleet or the backup was in the review, but not both.
-    The fleet's open round had `remaining_s` left when the gateways connected.
+    The fleet's open round has `remaining_s` left.
     """
 
     max_sleep_s: float = 0.0
