@@ -10,8 +10,10 @@
 |---|---|
 | The latest import always dates the clip | A second download of the same files would move all of them to one night |
 | Only a date in the name corrects | Leaves the corrected modification time without effect |
-| **A date in the name, or an earlier modification time** | Copying never makes that time earlier. For a later one, the command says that it keeps the first |
+| Any date in the name, or any earlier modification time | The first fix. A test of it moved correctly dated clips with a copy that was named after its export, or dated 1980, and so hid a leak |
+| **Only an earlier date from 2002 on; a modification time only if it spreads a download over several nights** | A recording precedes its copies. In the other cases the command says that it keeps the first time |
 
-**Limit.** Two listed files whose names state different times stay two clips, since a recorder can repeat its audio.
+**Open.** Two listed files whose names state different times stay two clips, since a recorder can repeat its audio. So do two that differ in both name and modification time (`name_and_time_are_corrected`).
+The cloud evaluates no night before the latest that it has evaluated, so that no later rule rewrites the past. Corrected nights are among those (`before_an_evaluated_one`). No fix was tried for either.
 
 **Test.** `test_a_second_import_corrects_the_dates`, and `test_a_second_download_keeps_the_dates_and_says_so`.
