@@ -64,9 +64,10 @@ def list_change_waits_s(record):
 
     Only a version that adopts other labels, another fleet or another plan may start one, if the changes since
     the last wait and within a longest sleep of rounds reach MIN_CHANGED_SHARE. So may a rollback that
-    restarts the review with a new teacher. A command does not restart it.
+    restarts the review with a new teacher, at once or after labelled rounds. A command does not restart it.
     """
     waits_s, end_s, previous, shares = [], -np.inf, record.states[0], [0.0]  # `shares` is by round.
+    step, review_step = 0, np.inf
     for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
         if entry.version is None:
             continue
@@ -77,7 +78,10 @@ def list_change_waits_s(record):
         shares = (shares + [0.0] * (entry.round is not None))[-math.ceil(sleep_s / period_s) - 1 :]
         shares[-1] += share
         is_changed = share > 0 and sum(shares) >= MIN_CHANGED_SHARE
-        is_changed |= bool(entry.teacher and entry.command and entry.command.action == "rollback")
+        previous_step, step = step, entry.version.publication.step
+        restarts_review = entry.teacher is not None or step < review_step <= previous_step
+        is_changed |= restarts_review and entry.command is not None and entry.command.action == "rollback"
+        review_step = review_step if entry.teacher is None else entry.teacher.publication.step
         if entry.round is not None or time_s >= end_s:
             may_wait = is_changed and previous.cohort_size < len(record.sensor_districts)
             end_s = time_s + may_wait * (sleep_s + next_period_s)

@@ -65,8 +65,9 @@ That is deliberate, since the sensors that had woken were given their sleeps for
 **Still broader than the documents.** They allow a wait if sleeping sensors would miss over 20% of the invitations. The checker cannot compute that share, because the order is secret, and the load's missed wakes would exceed it in any measurement.
 Its 1% is half of the smallest change that is [known](../cohorts.md#when-a-change-makes-the-round-wait) to cause a wait.
 
-**One limit was wrong, and is looser.** A round could have at most 1.5 votes for each sensor of the cohort, which assumes that the load misses 40% of its wakes. With seed 21, a round that waited for sleeping sensors had 234 votes of 235 invited sensors, for a cohort of 149,
+**Two limits were wrong, and are looser.** A round could have at most 1.5 votes for each sensor of the cohort, which assumes that the load misses 40% of its wakes. With seed 21, a round that waited for sleeping sensors had 234 votes of 235 invited sensors, for a cohort of 149,
 because the previous round had left many invitations open. The votes of such a round now have the limit of its invitations, 2.5 times the cohort.
+With seed 43, a rollback from the review to the last labelled round waited for a longest sleep. cohorts.md allows that for a rollback that restarts the review, but the checker had recognized one only if its own entry had the new teacher.
 
 **An error of the probe.** One receipt had called three batches saved 1.5 s before their recorded sync, during a replay. In a backlog a cloud node syncs a report to its table of deferred reports, confirms it, and merges it later, and the probe saw only the merge.
 The old record has no trace of that table, so it cannot prove that this was the cause; a test shows that the probe missed such reports. It now records them, and so also requires that they survive a restart.

@@ -672,6 +672,18 @@ def test_all_invited_sensors_may_vote_only_in_a_round_that_waits(deadline_s, inv
     assert bool(vote_checks.check_cohort_sizes(record)) != is_valid
 
 
+@pytest.mark.parametrize(("has_review", "step"), [(True, 0), (True, 1), (False, 0)])
+def test_rollback_may_wait_if_it_returns_from_the_review_to_a_labelled_round(has_review, step):
+    """The review starts at step 1, and the schedule is at step 2."""
+    record = create_record()
+    record.cohort_size = 4
+    set_entry(1, teacher=Teacher(1, VERSIONS[1].publication) if has_review else None)(record)
+    append_command_version(record, "rollback")
+    set_entry(5, version=replace(record.entries[5].version, publication=VERSIONS[step].publication))(record)
+    record.events["cloud-0"] += STALL_EVENTS
+    assert bool(progress_checks.check_progress(record)) != ((has_review, step) == (True, 0))
+
+
 @pytest.mark.parametrize(("first_datagram_s", "is_stall"), [(25, True), (30, False)])
 def test_stall_starts_with_the_first_datagram(first_datagram_s, is_stall):
     record = create_record()
