@@ -9,8 +9,9 @@ The sensor logs and skips an unreadable clip, and takes a clip with an unreadabl
 
 **Options.** A warning leaves the import without effect. Mode 0644 would publish private audio.
 
-**Fix.** The import's files and directories get the owner and group of the recordings directory, as far as the importer can assign them, and both may read them. Other users may only if root owns
-that directory and lets them read it. A stamp gets its access before its clip appears. Repeating an earlier import repairs the access to its copies. A clip that was already in the directory keeps its own.
+**Fix.** The import's files and directories get the owner and group of the recordings directory, as far as the importer can assign them, and both may read them. Nobody else gains access.
+The first fix also opened the files to all users if root owned a readable directory, and to the importer's own group if it could not assign the directory's. A test of that fix showed both exposing private audio (`lets_nobody_else_read`).
+Directories behind a symbolic link keep the importer's owner. A stamp gets its access before its clip appears. Repeating an earlier import repairs the access to its copies. A clip that was already in the directory keeps its own.
 
 **Cost.** A few system calls for each clip.
 

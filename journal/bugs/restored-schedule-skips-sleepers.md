@@ -13,6 +13,7 @@ Waiting after every restore would be simpler, and would cost up to 12 hours also
 
 **Two further cases.** A later test lost the disks while a `retrain` still waited for the idle fleet. Gateways now report the time that their round has left, and the restored round inherits the longest, up to the longest sleep.
 A test of this fix showed that the median let an outdated gateway outvote the only current one, and that a late restore repeated a wait which had passed. The leader now counts the time down.
+It ignores a time that no round can have, since a restarted gateway with a wrong clock then made schedules 2826 and 3425 wait.
 They first reported the deadline itself. A leader whose clock was behind then waited needlessly, which two seeded schedules showed (2268, and 696 with `--review`).
 If only the fleet or only the backup is in the review, the schedule waits one longest sleep. Without that, 27 of 54 invited sensors voted in the first three rounds, and 40 of 44 do now.
 

@@ -118,11 +118,13 @@ def test_a_restored_schedule_waits_for_the_sensors_that_the_lost_review_sent_to_
     assert counted_count >= 0.75 * sum(record.invited_count for record in records)
 
 
-def test_a_leader_whose_clock_is_behind_adds_no_wait():
+@pytest.mark.parametrize("is_gateway", [False, True])
+def test_a_node_whose_clock_is_behind_adds_no_wait(is_gateway):
     cluster = create_cohort_cluster()
     backup = cluster.take_backup()
-    for cloud in cluster.clouds:
-        cloud.set_clock_offset(-3600.0)
+    for machine in cluster.gateways[:1] if is_gateway else cluster.clouds:
+        machine.set_clock_offset(-3600.0)
+        machine.kill()
     restore_after_disk_loss(cluster, backup)
     assert cluster.state.open_round.wait_s == 0
 

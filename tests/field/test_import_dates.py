@@ -77,12 +77,18 @@ def test_a_second_download_keeps_the_dates_and_says_so(tmp_path, monkeypatch, ca
     assert "3 clips were already imported" in caplog.text
 
 
-def test_the_date_of_an_export_in_a_name_moves_no_clip(tmp_path, monkeypatch):
+@pytest.mark.parametrize("hour", [DOWNLOAD_HOUR, -100])
+@pytest.mark.parametrize("is_in_name", [False, True])
+def test_the_date_of_a_copy_moves_no_clip(tmp_path, monkeypatch, hour, is_in_name):
     sensor = RecordingSensor(tmp_path, monkeypatch)
     paths = download_clips(sensor, tmp_path / "download", NIGHT_HOURS)
     import_and_report(sensor, tmp_path / "download", 58)
     for index, path in enumerate(paths):
-        path.rename(path.with_name(f"export-{index}-{format_name(DOWNLOAD_HOUR)}"))
+        if is_in_name:
+            path.rename(path.with_name(f"export-{index}-{format_name(hour)}"))
+        else:
+            (directory := path.parent / "card").mkdir(exist_ok=True)
+            os.utime(path.rename(directory / path.name), (convert_hour(hour),) * 2)
     import_and_report(sensor, tmp_path / "download", 61)
     assert [entry.batch.clip_count for entry in list_entries(sensor)] == [1, 1, 1]
     assert sensor.list_states() == ["LEAK"]
@@ -101,6 +107,16 @@ def test_a_clip_whose_name_and_time_are_corrected_counts_once(tmp_path, monkeypa
         os.utime(path, (convert_hour(2),) * 2)
     import_and_report(sensor, tmp_path / "download", 63)
     assert count_scored_clips(sensor) == [1]
+
+
+@known_issue
+def test_a_second_import_corrects_a_single_night(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    (path,) = download_clips(sensor, tmp_path / "download", [DOWNLOAD_HOUR])
+    import_and_report(sensor, tmp_path / "download", 61)
+    path.rename(path.with_name(format_name(2)))
+    import_and_report(sensor, tmp_path / "download", 63)
+    assert list_entries(sensor)[-1].batch.declared_start_s == convert_hour(2)
 
 
 @known_issue

@@ -131,10 +131,18 @@ def test_a_tampered_sensor_cannot_grow_its_record_without_limit():
     assert sum(len(journal.batches) for journal in journals) == records.MAX_BATCH_COUNT
 
 
-@pytest.mark.parametrize("source", [BatchSource.IMPORT, BatchSource.IMPORT_WITH_ALARMS])
-def test_a_large_import_displaces_no_recorded_batch(monkeypatch, source):
+@pytest.mark.parametrize(
+    ("held_source", "source"),
+    [
+        (BatchSource.STAMPS, BatchSource.IMPORT),
+        (BatchSource.STAMPS, BatchSource.IMPORT_WITH_ALARMS),
+        (BatchSource.IMPORT_WITH_ALARMS, BatchSource.IMPORT),
+    ],
+)
+def test_a_large_import_displaces_no_recorded_batch(monkeypatch, held_source, source):
     monkeypatch.setattr(records, "MAX_BATCH_COUNT", 32)
-    arrivals = [(create_report(0, 3), START_S, None)]
+    held = tuple(replace(batch, source=held_source) for batch in create_report(0, 3).batches)
+    arrivals = [(replace(create_report(0, 3), batches=held), START_S, None)]
     for number in range(3, 51, 8):
         times_s = range(START_S - 10**7 + 1000 * number, START_S, 1000)[:8]
         batches = tuple(

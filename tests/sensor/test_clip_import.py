@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -73,3 +74,17 @@ def test_the_owner_and_group_of_the_recordings_can_read_an_import_of_private_fil
         assert (status.st_uid, status.st_gid) == owner
         assert status.st_mode & 0o777 == (0o750 if path.is_dir() else 0o640)
     assert (source.stat().st_mode & 0o777, directory.stat().st_mode & 0o777) == (0o600, 0o710)
+
+
+@pytest.mark.parametrize("can_assign_group", [False, True])
+def test_an_import_lets_nobody_else_read_a_private_clip(tmp_path, monkeypatch, can_assign_group):
+    source, root = tmp_path / "a.wav", tmp_path / "recordings"
+    source.touch(0o600)
+    root.mkdir()
+    root.chmod(0o755)
+    is_foreign_group = not can_assign_group and os.geteuid() == 0  # Only root can set this case up.
+    if is_foreign_group:
+        os.chown(root, 4001, 4002)
+        monkeypatch.setattr(os, "fchown", Mock(side_effect=PermissionError))
+    import_clips([source], root, False)
+    assert (root / "imported" / "a.wav").stat().st_mode & 0o777 == (0o600 if is_foreign_group else 0o640)

@@ -35,12 +35,12 @@ from maskvote.sensor.clip_records import (
     HeldFeatures,
     RecordingId,
     compute_record_key,
-    is_date_corrected,
     is_same_recording,
     is_stamp_stale,
     list_lookup_keys,
     match_directory_copy,
 )
+from maskvote.sensor.date_corrections import DateChange, select_corrections
 from maskvote.sensor.journal import DAY_MINUTES, Journal
 from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, compute_row_key
 from maskvote.sensor.reporter import Reporter
@@ -281,6 +281,7 @@ class ClipHistory:
 
         for key in records:
             index_record(key)
+        corrected_keys = self._select_corrected_keys(listed, new_stamps, known)
         now, uptime_s = journal.get_stamp(), self._host.duration_clock.get_time_s()
         scan_age_s = 60 * (now.minutes - journal.last_scan.minutes)
         is_scan_recent = now.boot == journal.last_scan.boot and scan_age_s <= MAX_WRITE_PAUSE_S
@@ -309,7 +310,7 @@ class ClipHistory:
             if original.file.clip.features != file.clip.features:  # `file` completes it.
                 self._save_record(original_key, None)
                 original = replace(original, needs_rescoring=self._get_batch_number(original) is not None)
-            imported = None if is_stale else self._import_record(original, file, stamp)
+            imported = None if is_stale else self._import_record(original, file, stamp, key in corrected_keys)
             if imported is not None:
                 if original.arrival.source >= BatchSource.IMPORT:
                     replaced_numbers.add(self._get_batch_number(original))
@@ -330,14 +331,36 @@ class ClipHistory:
             if self._get_batch_number(record) in numbers:
                 self._save_record(key, replace(record, batch_number=None, needs_rescoring=False))
 
-    def _import_record(self, original: ClipRecord, file: ClipFile, stamp: bytes) -> ClipRecord | None:
+    def _select_corrected_keys(
+        self, listed: dict[int, ListedClip], new_stamps: dict[int, bytes], known: dict[Hashable, list[int]]
+    ) -> set[int]:
+        """Return the keys of the imported files that correct the date of a known import."""
+        changes = []
+        for key, stamp in new_stamps.items():
+            if get_import_source(stamp) is None:
+                continue
+            file = listed[key][0]
+            originals = (
+                self._records[other]
+                for lookup_key in list_lookup_keys(file, stamp)
+                for other in known.get(lookup_key, ())
+                if is_same_recording(self._records[other], file, stamp, other in listed, False)
+            )
+            original = next(originals, None)
+            if original is not None and original.arrival.source >= BatchSource.IMPORT:
+                changes.append(DateChange(key, original.arrival.time_s, file.time_s))
+        return {correction.key for correction in select_corrections(changes)}
+
+    def _import_record(
+        self, original: ClipRecord, file: ClipFile, stamp: bytes, is_date_corrected: bool
+    ) -> ClipRecord | None:
         """Return the record of a known clip that `stamp` imports. A clip that a stamp has dated stays so."""
         source, journal_id = get_import_source(stamp), self._journal.journal_id
         is_current = original.journal_id == journal_id
         is_stamped = is_current and original.arrival.source == BatchSource.STAMPS
         is_recorded = original.arrival.source < BatchSource.IMPORT
         is_repeated = source == original.arrival.source or stamp == original.stamp
-        if source is None or is_stamped or (is_repeated and not is_date_corrected(original, file)):
+        if source is None or is_stamped or (is_repeated and not is_date_corrected):
             return None
         number = original.batch_number if is_recorded else original.earlier_batch_number
         earlier_number = number if is_current else None

@@ -8,30 +8,15 @@ from collections.abc import Sequence
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
-from typing import NamedTuple
 
 from maskvote.atomic_files import sync_path, write_file
 from maskvote.errors import InputError
 from maskvote.protocol.reports import BatchSource
-from maskvote.runtime.logs import logger
 from maskvote.sensor.clip_files import CLIP_SUFFIXES, get_clip_time_s, iterate_clip_files, list_clip_times_s
-from maskvote.sensor.clip_records import (
-    MAX_COPY_DURATION_S,
-    MAX_WRITE_PAUSE_S,
-    MIN_COPIED_SPAN_S,
-    is_time_better,
-)
+from maskvote.sensor.date_corrections import DateChange, select_corrections
 from maskvote.sensor.stamp_files import STAMP_SUFFIX, build_import_stamp, is_stamp_of_this_boot, read_stamp
 
 IMPORT_DIRECTORY_NAME = "imported"
-
-
-class _RepeatedClip(NamedTuple):
-    """`target` has the time `held_s`, and the imported file, which has the same content, `new_s`."""
-
-    target: Path
-    held_s: int
-    new_s: int
 
 
 def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarms: bool) -> int:
@@ -59,58 +44,36 @@ def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarm
             if target.exists():  # A new change time makes the sensor read the stamp of a clip that it knows.
                 os.utime(target, ns=(target.stat().st_atime_ns, target.stat().st_mtime_ns))
                 held_s, new_s = (get_clip_time_s(name, int(item.stat().st_mtime)) for item in (target, path))
-                repeated.append(_RepeatedClip(target, held_s, new_s))
+                repeated.append(DateChange(target, held_s, new_s))
             else:
                 _grant_read_access(copy := Path(shutil.copy2(path, f"{target}.part")), base_status)
                 sync_path(copy)
                 sync_path(copy.rename(target).parent)
-        _correct_times(repeated)
+        for correction in select_corrections(repeated):
+            os.utime(correction.key, (correction.new_s, correction.new_s))
     except OSError as error:
         raise InputError(f"cannot import {path} into {root}: {error.strerror}") from error
     return len(clips)
 
 
-def _correct_times(repeated: Sequence[_RepeatedClip]) -> None:
-    """Adopt the new modification times if the held ones are those of a download, which are close together.
-
-    Invariant: clips of different nights never move, since the new times may be those of a wrong clock.
-    """
-    changed = [clip for clip in repeated if abs(clip.new_s - clip.held_s) > MAX_WRITE_PAUSE_S]
-    if not changed:
-        return
-    held_span_s, new_span_s = (
-        max(times_s) - min(times_s)
-        for times_s in ([clip.held_s for clip in changed], [clip.new_s for clip in changed])
-    )
-    are_spread = held_span_s <= MAX_COPY_DURATION_S and new_span_s >= MIN_COPIED_SPAN_S
-    corrected = [clip for clip in changed if are_spread and is_time_better(clip.held_s, clip.new_s)]
-    for clip in corrected:
-        os.utime(clip.target, (clip.new_s, clip.new_s))
-    if len(corrected) < len(changed):
-        logger.warning(
-            "%d clips were already imported with other modification times, and keep those. "
-            "To give a clip an earlier date, add that to the file's name, and import it again",
-            len(changed) - len(corrected),
-        )
-
-
 def _grant_read_access(path: Path, directory_status: os.stat_result) -> None:
     """Give this user's `path` the owner and group of the recordings directory, and let both read it.
 
-    If root owns that directory, the sensor's user may be neither, so other users get their access to it.
+    Invariant: no other user or group gains access.
     """
     if path.is_symlink() or (status := path.lstat()).st_uid != os.geteuid():
         return
-    mode = 0o440 | (directory_status.st_mode & stat.S_IROTH if directory_status.st_uid == 0 else 0)
-    mode |= mode >> 2 if stat.S_ISDIR(status.st_mode) else 0
     descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
     try:
         with suppress(OSError):  # FAT has no owners, and a user can only assign a group of its own.
             os.fchown(
                 descriptor, directory_status.st_uid if status.st_uid == 0 else -1, directory_status.st_gid
             )
+        status = os.fstat(descriptor)
+        mode = stat.S_IRUSR | (stat.S_IRGRP if status.st_gid == directory_status.st_gid else 0)
+        mode |= mode >> 2 if stat.S_ISDIR(status.st_mode) else 0
         with suppress(OSError):  # FAT has no modes either.
-            os.fchmod(descriptor, stat.S_IMODE(os.fstat(descriptor).st_mode) | mode)
+            os.fchmod(descriptor, stat.S_IMODE(status.st_mode) | mode)
     finally:
         os.close(descriptor)
 

@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from maskvote.protocol.field_messages import MIN_LABEL_START
 from maskvote.sensor.batching import Arrival
 from maskvote.sensor.local_clips import ClipFile, compute_row_key
 from maskvote.sensor.stamp_files import is_capture_stamp
@@ -141,22 +140,6 @@ def is_stamp_stale(earlier: ClipRecord, file: ClipFile, stamp: bytes) -> bool:
     """Whether `stamp` was written for `earlier`, another recording, whose file `file` has replaced."""
     has_other_audio = earlier.file.clip.features != file.clip.features
     return (earlier.file.name, earlier.stamp) == (file.name, stamp) and has_other_audio
-
-
-def is_date_corrected(imported: ClipRecord, file: ClipFile) -> bool:
-    """Whether `file`, which has the audio of `imported`, dates it better.
-
-    A modification time replaces no date that a name has given.
-    """
-    held, held_s = imported.file, imported.arrival.time_s
-    can_replace = not _is_undated(file) or (_is_undated(held) and held.time_s == held_s)
-    return can_replace and is_time_better(held_s, file.time_s)
-
-
-def is_time_better(held_s: int, new_s: int) -> bool:
-    """A recording precedes its copies and exports, so the earliest time wins, unless a clock was not set."""
-    min_s = MIN_LABEL_START.timestamp()
-    return new_s >= min_s and (new_s < held_s - MAX_WRITE_PAUSE_S or held_s < min_s)
 
 
 def _is_undated(file: ClipFile) -> bool:

@@ -165,10 +165,11 @@ def mark_oldest_rows(table: Table, is_expired: Mask, divisor: int) -> Mask:
 
 
 def _sort_by_expiry(table: Table) -> NDArray[np.intp]:
-    """Return the rows' indexes by arrival. Imported batches come first, so they displace no recorded one."""
+    """Return the rows' indexes by arrival. Imports come first, and among them those that raise no alarm."""
     if table.shape[1] != BATCH_COLUMN_COUNT:
         return table[:, TIME].argsort(kind="stable")
-    return np.lexsort((table[:, TIME], table[:, SOURCE] < BatchSource.IMPORT))
+    sources = table[:, SOURCE]
+    return np.lexsort((table[:, TIME], sources != BatchSource.IMPORT, sources < BatchSource.IMPORT))
 
 
 def join_columns(table: Table, high: int, low: int) -> NDArray[np.uint64]:

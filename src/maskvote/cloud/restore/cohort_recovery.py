@@ -44,11 +44,14 @@ def describe_lost_plan(
         return LostPlan(max_sleep_s, is_idle=True)
     step = median_low(position.step for position in known)
     inputs = CohortInputs(state.parameters, state.fleet, state.topology, state.version.publication.step)
+    # A restarted gateway dates its deadline by wall clocks, and no round waits for longer than this.
+    max_remaining_s = 2 * max_sleep_s + state.parameters.round_period_s
+    plausible_s = [remaining_s[gateway] for gateway in sleeps_s if remaining_s[gateway] <= max_remaining_s]
     return LostPlan(
         max_sleep_s,
         round_count=max(0, step - inputs.step),
         has_other_cohort=inputs._replace(step=step).is_review != inputs.is_review,
-        remaining_s=max(remaining_s[gateway] for gateway in sleeps_s),
+        remaining_s=max(plausible_s, default=0.0),
     )
 
 
