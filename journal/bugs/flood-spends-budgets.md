@@ -29,4 +29,10 @@ These challenges outrank the unauthenticated ones. At the same priority, a flood
 **Open.** Whoever records one of the sensor's requests, or its tag, can replay it and take those four challenges too (`flood_that_replays`, an expected failure).
 A gateway with an empty disk cannot verify the request, so that sensor pays for one unanswered wake, as if the gateway had been down.
 
+**Also open.** An independent test of this fix found three cases in which a flood without any key still denies a session for as long as it lasts (`denies_no_session`, expected failures). No fix has been tried.
+
+- The radio loses the four challenges, which only a session renews. One more per longest sleep would end that. A faster renewal would let replays take the downloads' airtime.
+- After `nodes replace`, the sensor computes its tag under the gateway's earlier generation, and learns the new one only from a challenge.
+- A sensor of 0.4.0 that has no session sends no tag.
+
 **Tests.** `test_flood_that_names_a_sensor_does_not_spend_its_budget_after_a_gateway_restart` and those after it, and for the C sensor `test_opens_a_session_during_a_flood_that_names_it`.

@@ -22,6 +22,7 @@ from tests.sensor.radio_harness import Gateway, MemoryStore, ProcessClock, Radio
 from tests.sensor.test_restarts import LEAK_NIGHTS, create_field_network
 
 RADIO = RadioSettings(gateway_duty_cycle=0.01)
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
 def measure_worst_hour(transmissions):
@@ -184,7 +185,7 @@ def test_flood_that_names_a_sensor_does_not_spend_its_budget_after_a_gateway_res
     check_release_is_cheap(network, agent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@known_issue
 def test_flood_that_replays_a_sensors_request_does_not_spend_its_budget_after_a_gateway_restart():
     agent = restart_before_release(network := RadioNetwork(radio=RADIO))
     request = [item.data for item in network.transmissions if item.is_uplink][-1]
@@ -209,6 +210,37 @@ def test_flood_that_names_a_sensor_costs_it_one_hello_after_its_own_restart(send
     flood_before_requests(network, lambda _: send_datagram(network, 0))
     check_release_is_cheap(network, agent := network.boot_sensor())
     assert agent.host.counters["retries"] == 1
+
+
+@pytest.mark.parametrize(
+    "trigger",
+    [
+        None,
+        *(
+            pytest.param(name, marks=known_issue)
+            for name in ("lost_challenges", "replaced_gateway", "no_retry_tag")
+        ),
+    ],
+)
+def test_flood_denies_no_session_to_a_sensor_without_priority(trigger, monkeypatch):
+    network = RadioNetwork(radio=RADIO)
+    network.kill_gateway(1)
+    network.clock.advance_time(CREDIT_LIFETIME_S)
+    network.run_wake(network.boot_sensor())
+    if trigger == "replaced_gateway":
+        network.kill_gateway(0)
+        network.generations[0] += 1
+        network.start_gateway(0)
+    if trigger == "no_retry_tag":  # as a sensor of 0.4.0
+        monkeypatch.setattr("maskvote.sensor.client.compute_retry_tag", lambda _: b"")
+    agent = network.boot_sensor()
+    if trigger == "lost_challenges":
+        network.get_delays = lambda item: [0.01] * item.is_uplink
+        for _ in range(2):
+            network.run_wake(agent)
+    network.clock.advance_time(network.version.max_sleep_s)
+    flood_before_requests(network, lambda _: send_hello(network, 0))
+    assert network.run_wake(agent) is not WakeResult.UNREACHABLE
 
 
 def test_a_restarted_gateway_serves_no_request_under_the_stored_session():
