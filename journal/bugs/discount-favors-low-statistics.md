@@ -18,4 +18,16 @@
 
 **Cost.** Two gateways that forge high values cost up to 1.3 points more than without a floor. We preferred the floor, because P5 names the sensors.
 
-**Test.** `test_discount_does_not_give_attackers_the_median_if_most_statistics_are_high`.
+**Two gateways.** An independent test of this fix found that the floor holds only against a tenth of the sensors. Two gateways with a quarter of a leaking `hydrophone` fleet reported -64, and the discount gave them the upper limit, which overrode the lower one.
+The lower limit now wins over a discounted upper limit. Worst points lost in replays of seeds 4001, 4002, 4003 and 4005, where 60% of the districts report:
+
+| Attack; sites with a leak | No discount of the upper limit | With it | And the lower limit wins |
+|---|---|---|---|
+| Two gateways report -64; 45% of `hydrophone` | 0.1 | 2.5 | 0.1 |
+| Two gateways report high values; a quarter of `utility` | 3.7 | 2.9 | 2.9 |
+| A tenth in the last rounds do; a third | 3.7 | 2.8 | 2.8 |
+| Two gateways do; 40% | 4.4 | 3.9 | 3.9 |
+
+Without attackers, the last two columns gave the same accuracy in all 16 fleets.
+
+**Tests.** `test_discount_does_not_give_attackers_the_median_if_most_statistics_are_high` and `test_discount_does_not_give_two_gateways_the_median_if_leaks_are_common`.

@@ -311,3 +311,17 @@ def test_any_bit_patterns_in_any_district_order_give_one_offset_within_its_limit
     )
     assert others == [median] * 3
     assert abs(move_threshold_offset(0.0, median, 0.0, 400)) <= MAX_OFFSET
+
+
+@pytest.mark.parametrize("leak_share", [0.6, 0.7, 0.8])
+def test_discount_does_not_give_two_gateways_the_median_if_leaks_are_common(leak_share):
+    """They forge -LIE for each invited sensor, while 60% of the other districts report."""
+    fleet = Fleet((50, 48, 46, 32, *[14] * 16), 400)
+    invited = fleet.index.list_invited(fleet.cohort, 0)
+    is_liar = fleet.districts[invited] < 2
+    for seed in range(20):
+        rng = np.random.default_rng(seed)
+        is_voter = is_liar | np.isin(fleet.districts[invited], rng.permutation(np.arange(2, 20))[:11])
+        honest = rng.standard_normal(len(invited)) + np.where(rng.random(len(invited)) < leak_share, 5, -1)
+        values = np.where(is_liar, -LIE, honest)[is_voter].astype(np.float16)
+        assert fleet.combine_values(invited[is_voter], values).value > -3

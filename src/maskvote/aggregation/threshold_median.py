@@ -47,6 +47,12 @@ class Median(NamedTuple):
     safe_value: float
 
 
+class _Estimate(NamedTuple):
+    median: float
+    lower: float
+    upper: float
+
+
 def _bound_attacker_weight(costs: Weights, gains: Weights, budget: float) -> float:
     """Return the largest sum of `gains` whose `costs` sum to `budget`. An element can count in part."""
     order = np.argsort(-gains / costs, kind="stable")
@@ -138,17 +144,22 @@ def combine_statistics(
     upper_level = _compute_limit_level(upper_share, LOWEST_FORGED_LEVEL)
     lower_level = _compute_limit_level(lower_share, 1 - HIGHEST_FORGED_LEVEL)
 
-    def clip_median(median_weights: Weights, limit_weights: Weights) -> float:
+    def find_estimate(median_weights: Weights, limit_weights: Weights) -> _Estimate:
         upper = _find_upper_limit(values, limit_weights, districts, removed_count, upper_level)
         lower = -_find_upper_limit(
             -values[::-1], limit_weights[::-1], districts[::-1], removed_count, lower_level
         )
-        return min(max(_find_quantile(values, median_weights, 0.5), lower), upper)
+        return _Estimate(_find_quantile(values, median_weights, 0.5), lower, upper)
 
-    # The discount adds weight to tampered sensors with low values, so it stops at a quantile above theirs.
-    discounted = clip_median(_discount_leaks(values, weights, share), _discount_leaks(values, capped, share))
+    # The discount adds weight to liars with low values. So it stops at a quantile above the tampered
+    # sensors', and at the lower limit, which two gateways cannot lower.
+    plain = find_estimate(weights, capped)
+    discounted = find_estimate(
+        _discount_leaks(values, weights, share), _discount_leaks(values, capped, share)
+    )
     discount_floor = _find_quantile(values, weights, min(mean_share + MIN_HONEST_SHARE, MAX_FLOOR_LEVEL))
-    value = min(max(discounted, discount_floor), clip_median(weights, capped))
+    value = max(min(discounted.median, discounted.upper), discounted.lower, discount_floor)
+    value = min(value, max(plain.median, plain.lower), plain.upper)
     return Median(value, risk, max(value, safe_value))
 
 
