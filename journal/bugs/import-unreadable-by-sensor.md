@@ -11,7 +11,7 @@ The sensor logs and skips an unreadable clip, and takes a clip with an unreadabl
 
 **Fix.** The import's files and directories get the owner and group of the recordings directory, as far as the importer can assign them, and both may read them. Nobody else gains access.
 The first fix also opened the files to all users if root owned a readable directory, and to the importer's own group if it could not assign the directory's. A test of that fix showed both exposing private audio (`lets_nobody_else_read`).
-Directories behind a symbolic link keep the importer's owner. A stamp gets its access before its clip appears. Repeating an earlier import repairs the access to its copies. A clip that was already in the directory keeps its own.
+Directories behind a symbolic link keep the importer's owner and umask, which is open (`behind_a_symbolic_link`). A stamp gets its access before its clip appears. Repeating an earlier import repairs the access to its copies. A clip that was already in the directory keeps its own.
 
 **Cost.** A few system calls for each clip.
 

@@ -11,6 +11,6 @@ Using only an alarm's last closure would split the group again after a second cl
 
 **Cost.** Only chains wider than five radii read the closures. Dividing 4,000 chained alarms took 0.03 s, and 0.05 s before.
 
-**Limit.** An ended alarm that a release or a reinstatement resumes still links from its start.
+**Open.** An ended alarm that a release or a reinstatement resumes still links from its start (`reinstating_a_neighbor`).
 
 **Tests.** `test_reopening_a_neighbor_splits_no_group` and `test_a_reopened_alarm_joins_a_group_of_a_wide_chain_that_has_room`.

@@ -13,6 +13,7 @@
 
 **Fix.** `EarlierScores._select_version`. It has no further cost.
 
-**Limit.** A restored log does not know that a discarded stage was stopped, so its scores still count in that replay.
+**Open.** A restored log does not know that a discarded stage was stopped, so its scores still count in that replay. A test of this fix showed it on real nodes (`discarded_stages_loud_scores`).
+Ignoring the replaced scores of every discarded release passes that test. We did not keep it: the log cannot tell such a stage from a discarded release that was deployed, whose loud scores must keep an open alarm from ending.
 
 **Test.** `test_a_stopped_stages_loud_scores_prolong_no_closed_alarm`.

@@ -16,7 +16,7 @@ from maskvote.cloud.dispatch.actions import ActionTable
 from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT
 from maskvote.cloud.dispatch.groups import MAX_COINCIDENT_COUNT, MAX_GROUP_RADII, find_groups
 from maskvote.cloud.dispatch.snapshot import AlarmSpans
-from maskvote.cloud.state.commands import ReopenAlarms, SiteColumns
+from maskvote.cloud.state.commands import ReinstateSensors, ReopenAlarms, RevokeSensors, SiteColumns
 from maskvote.cloud.state.sites import ROWS_PART, SiteTable
 from tests.dispatch.dispatch_harness import METERS_PER_DEGREE, DispatchCluster
 
@@ -154,6 +154,22 @@ def test_reopening_a_neighbor_splits_no_group():
         cluster.close_alarms("0-1", outcome="unknown")
     cluster.close_alarms("1-g1", outcome="unknown")
     assert cluster.list_cells() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_reinstating_a_neighbor_splits_no_group():
+    cluster = DispatchCluster(range(0, 1200, 190))
+    cluster.report_nights(0, "LLL")
+    cluster.run_command(RevokeSensors([cluster.sensors[0].name]), is_immediate=True)
+    cluster.scheduler.run_for(45)
+    for sensor in range(1, 7):
+        cluster.report_nights(sensor, "LLL")
+    expected = [f"{sensor}-1 1-g1" for sensor in range(1, 7)]
+    if sorted(cluster.list_cells("group_id")) != expected:
+        pytest.fail("the six alarms are not one group")
+    cluster.run_command(ReinstateSensors([cluster.sensors[0].name]), is_immediate=True)
+    cluster.scheduler.run_for(45)
+    assert sorted(cluster.list_cells("group_id")) == ["0-1 0-g1", *expected]
 
 
 def test_a_reopened_alarm_joins_a_group_of_a_wide_chain_that_has_room():

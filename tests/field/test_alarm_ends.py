@@ -14,6 +14,8 @@ from tests.dispatch.model_cluster import ModelCluster, patch_cloud_nodes
 from tests.field.alarm_harness import create_batch, get_time_s
 from tests.field.test_release_origins import report_quiet_scores, roll_back, stage_release
 
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+
 
 @pytest.fixture
 def cluster():
@@ -225,3 +227,18 @@ def test_a_stopped_stages_loud_scores_prolong_no_closed_alarm(cluster, earlier, 
     cluster.rescore_nights(0, rescored[:-1])
     cluster.add_night(len(rescored), rescored[-1])
     assert cluster.list_history() == expected
+
+
+@pytest.mark.parametrize("staged", ["QQLL", pytest.param("LLLL", marks=known_issue)])
+def test_a_discarded_stages_loud_scores_prolong_no_closed_alarm(cluster, staged):
+    cluster.deploy_release()
+    cluster.report_nights(0, "LLL")
+    cluster.close_alarms("0-1", outcome="no_leak")
+    backup = take_full_backup(cluster)
+    cluster.scripts[0].release = stage_release(cluster)
+    for day, letter in enumerate(staged, 1):
+        cluster.add_night(day, letter)
+    restore_with_replay(cluster, backup)
+    cluster.rescore_nights(0, "QQLL")
+    cluster.add_night(5, "L")
+    assert list_states(cluster) == ["leak", "clear", "leak"]

@@ -88,3 +88,18 @@ def test_an_import_lets_nobody_else_read_a_private_clip(tmp_path, monkeypatch, c
         monkeypatch.setattr(os, "fchown", Mock(side_effect=PermissionError))
     import_clips([source], root, False)
     assert (root / "imported" / "a.wav").stat().st_mode & 0o777 == (0o600 if is_foreign_group else 0o640)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_the_group_can_read_an_import_behind_a_symbolic_link(tmp_path):
+    source, root = tmp_path / "archive" / "night" / "a.wav", tmp_path / "recordings"
+    for directory in (source.parent, root, tmp_path / "disk"):
+        directory.mkdir(parents=True)
+    source.touch()
+    (root / "imported").symlink_to(tmp_path / "disk")
+    previous_umask = os.umask(0o077)
+    try:
+        import_clips([tmp_path / "archive"], root, False)
+    finally:
+        os.umask(previous_umask)
+    assert (tmp_path / "disk" / "night").stat().st_mode & 0o050 == 0o050
