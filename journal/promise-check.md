@@ -44,6 +44,25 @@ and no run without the flood separates the two. In the second, [restarted gatewa
 Two limits of this checker were set after the first run had begun. An alarm had 80 s, which overlooked the random delay of an urgent report; it now has a scan, a longest sleep and 20 s. A flooded gateway had to reach 9% over an hour, which restarts prevent; it must now reach 8.5% over 10 minutes.
 The runs omit the real rate of 20 kbit/s, a shared channel's collisions, the C sensor on a board, labels, and a stage that ends without approval.
 
+#### After the fixes to floods and windows
+
+Three runs of 63 minutes used the committed runner, its limits and seed 4001. They overlapped on three cores, which also ran tests. The middle one had a draft of the fixes, with the same radio code. There was no other run.
+
+| | Before, `e04728f2` | Draft | After, `56584dcc` |
+|---|---|---|---|
+| Deployed releases; staged ones; receptions by broadcast | 5; 2; 53 | 5; 2; 56 | 5; 2; 60 |
+| P2: accepted versions and releases, all committed and increasing | 434 | 445 | 442 |
+| P6: the worst sensor's hour, with listening | 1.9 s | 2.2 s | 2.1 s |
+| **P10: late deliveries of the first three releases; the longest wait** | **6; 381 s** | 0 | 0 |
+| **P10: sensors that never got the fourth; its age at the end** | **6; 394 s** | **1; 422 s** | **3; 415 s** |
+| Sensors that logged `over_budget`, at one gateway or both | 35 | 25 | 24 |
+| P12: from a third clip to its alarm, for 6 leaks | 4 to 81 s | 16 to 57 s | 16 to 96 s |
+| P13: the flooded gateway's worst hour; its worst 10 minutes | 8.2%; 9.2% | 8.2%; 9.2% | 8.2%; 9.2% |
+
+**The hour still breaks P10.** Each sensor that lacked the fourth release logged `over_budget` at least four times while it waited. That fits [three schedules in an hour](bugs/schedules-spend-budget-of-release.md), which is open:
+the one that was traced had voted in the third schedule, and was then refused by its own ledger at every wake. There is still no run without the flood.
+The fifth release came about 100 s before the end, so no run tests its deadline.
+
 ## Release 0.4: reports, broadcasts, reviews, stages, P12 and P13
 
 The checker had stopped working: its sensors read a private field that label pages had removed, and the event loop only logged the exception. Such an exception now ends the worker.
