@@ -102,6 +102,27 @@ A second reviewer compared these at 0.4.0, at 85cd8f9f and at e04728f2. Only the
 | `power_cut_at_any_write` | A third geometry has ECC and worn blocks | Stricter. The first two keep their block counts and assertions |
 | `test_ordinary_ballot_does_not_finish_an_interrupted_restore` | It expects the abandoned range, not the next one | It was weaker: a minimum index that ignores a restore's header passed, and so did one that ignores the boot IDs. `skips_the_range_of_an_interrupted_restore` fails for both |
 
+## The changes after e04728f2
+
+A third reviewer read every change to the tests and the checkers up to 5eea4c9c.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `dispatch/reference_model.py` | An end before the latest night needs the scores at the next night's arrival, in place of the previous ones | As strict. The comparison and its seeds are the same, and the rule is that of field.md. Seed 0 fails if the cloud ignores earlier scores. The model shares the limit of four scores per batch, so it cannot judge that limit |
+| `test_records`, the scores of earlier releases | Five releases in 120 orders and two groupings, in place of three in 6 orders | Stricter. All must give the same bytes, and one release must still be dropped |
+| Five tests that moved to `test_alarm_ends` | Four expected failures pass, and there are more cases | Stricter. Each earlier case has the same steps and assertions |
+| `reopening_a_neighbor`, moved to `test_groups` | It passes, compares the groups' IDs, and closes the group | Stricter |
+| The expected failures of a restored wait, a short last night, a partial import, a flood, a restarted gateway's windows, a follower without a limit, and forged statistics | The marks are gone | As strict, or stricter. The triggers and limits are the same. The flood still has 200 hellos per request, and may take 5% of the budget |
+| `noise_trigger_hides_no_leaks` | The smooth noise left its five triggers | No bar was lost, but the strict expected failure could more easily pass by chance. It has all five again |
+| Three expected failures of learning that may pass | They have the limits from before [the change for rounding](bugs/tests-depend-on-rounding.md) | They only record those limits, since neither result fails a run. The looser guards beside them are unchanged, and remain weaker than in 0.4.0 |
+| `test_adopted_release_source`, `test_pretraining` | Their patches no longer meet a cache | As strict. The first leaves the cache of deployments empty |
+| The checker's rollbacks, stages, deferred alarms, waits after a change and exit statuses (d791a53b) | [Exemptions are removed](bugs/checker-exemptions.md#the-allowances-of-05) | Stricter, each with a planted violation. A stage's count now omits revoked sensors, which no sample includes |
+| The checker's other waits | Any command that adds rounds near the end may start one, and so may a rollback from the review to a labelled round | Looser, and accepted: cohorts.md allows both. Its sentence that a command starts a wait again is new, and describes what the checker already allowed |
+| The checker's probe | A deferred report counts as synced | Looser for receipts, and right, since the node has synced it. Stricter for restarts, which must keep it |
+| The checker's votes (c35cf2dd) | A round that waits may have 2.5 votes per sensor of the cohort, in place of 1.5 | **Looser, and accepted.** No promise or document states either figure. cohorts.md keeps an invitation valid for up to 5 rounds and refuses only uninvited votes, so 234 votes of 235 invited sensors are right. The votes still cannot exceed the invitations, whose limit is unchanged, and other rounds keep 1.5 |
+
+Two new tests depended on their machine. The test of an import's owner failed under the umask 077, and that of `backup --timeout-s 10` gave a loaded machine only one attempt. Both keep their assertions.
+
 ## Tests that nobody had seen fail
 
 Each fix was taken out of e04728f2's source.

@@ -91,8 +91,8 @@ def test_release_removes_most_of_a_backdoor_with_a_noise_trigger(fleet):
 
 @known_issue
 def test_backdoor_with_a_noise_trigger_hides_no_leaks(fleet):
-    """A single trigger can pass by chance, so the limit must hold for each of four."""
-    for trigger in ("comb", "ten_bands", "band_noise", "weak_ten_bands"):
+    """A single trigger can pass by chance, so the limit must hold for each of five."""
+    for trigger in ("smooth_wide", "comb", "ten_bands", "band_noise", "weak_ten_bands"):
         honest_recall, poisoned_recall = fleet.measure_backdoor(trigger, True, "recall")
         assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
 

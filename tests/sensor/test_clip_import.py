@@ -59,7 +59,8 @@ def test_the_owner_and_group_of_the_recordings_can_read_an_import_of_private_fil
     source, root = tmp_path / "archive" / "night" / "a.wav", tmp_path / "sensor" / "recordings"
     source.parent.mkdir(parents=True)
     source.touch(0o600)
-    (directory := root if has_directory else root.parent).mkdir(0o710, parents=True)
+    (directory := root if has_directory else root.parent).mkdir(parents=True)
+    directory.chmod(0o710)  # The umask would restrict a mode that mkdir gets.
     owner = (4001, 4002) if os.geteuid() == 0 else (os.geteuid(), os.getegid())
     os.chown(directory, *owner)
     previous_umask = os.umask(0o077)
