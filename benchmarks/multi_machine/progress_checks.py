@@ -6,7 +6,7 @@ import re
 import numpy as np
 
 from benchmarks.multi_machine import delivery_checks
-from benchmarks.multi_machine.run_record import estimate_clock_offset_s, has_overlap
+from benchmarks.multi_machine.run_record import has_overlap
 
 MAX_STALL_PERIODS = 4
 MAX_INVITED_SLEEP_PERIODS = 2
@@ -42,7 +42,7 @@ def list_planned_waits_s(record):
         elif is_faster:
             wait_s = max(wait_s, MAX_INVITED_SLEEP_PERIODS * period_s)
         if wait_s:
-            deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
+            deadline_s = record.estimate_deadline_s(entry, time_s)
             waits_s.append((time_s, min(deadline_s, time_s + wait_s + next_period_s)))
         period_s, cohort_size, is_idle = next_period_s, state.cohort_size, not entry.version.is_training
         remaining_count = next_count
@@ -85,7 +85,7 @@ def list_change_waits_s(record):
         if entry.round is not None or time_s >= end_s:
             may_wait = is_changed and previous.cohort_size < len(record.sensor_districts)
             end_s = time_s + may_wait * (sleep_s + next_period_s)
-        deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
+        deadline_s = record.estimate_deadline_s(entry, time_s)
         end_s = end_s if deadline_s > time_s + 2 * next_period_s else time_s
         waits_s.append((time_s, min(end_s, deadline_s)))
         previous, shares = state, [0.0] if end_s > time_s else shares

@@ -153,19 +153,29 @@ class RunRecord:
         """Return ascending times by index. An entry without two recorded copies has that of the next."""
         return np.minimum.accumulate(np.r_[0, self.list_second_copy_times_s()[1:]][::-1])[::-1]
 
+    @cached_property
+    def clock_offsets_s(self):
+        """Return 0 and each offset that a node's wall clock had during the run."""
+        faults = (fault for _, fault in self.list_events("supervisor", "fault"))
+        return {0, *(offset_s for fault in faults for offset_s in fault.get("clock_offsets_s", {}).values())}
+
+    def estimate_deadline_s(self, entry, committed_s):
+        """Return the deadline of the version in `entry`, without its proposer's clock offset.
+
+        The entry's own time shows that error only if no two other clocks agreed.
+        """
+        if not 0 < committed_s < np.inf:
+            return entry.version.deadline_s
+        entry_offset_s = CLOCK_UNIT_S * round((entry.time_s - committed_s) / CLOCK_UNIT_S)
+        deadlines_s = (entry.version.deadline_s - item for item in {entry_offset_s, *self.clock_offsets_s})
+        return min(deadlines_s, key=lambda deadline_s: abs(deadline_s - committed_s))
+
     def get_version_entries(self):
         return {entry.version.number: entry for entry in self.entries if entry.version is not None}
 
 
 def has_overlap(spans_s, start_s, end_s):
     return any(first_s <= end_s and start_s <= last_s for first_s, last_s in spans_s)
-
-
-def estimate_clock_offset_s(entry, committed_s):
-    """Return by how many whole hours the clock of the proposer of `entry` was ahead, in seconds."""
-    return (
-        CLOCK_UNIT_S * round((entry.time_s - committed_s) / CLOCK_UNIT_S) if 0 < committed_s < np.inf else 0
-    )
 
 
 def compute_specified_release_hash(release):

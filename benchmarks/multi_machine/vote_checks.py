@@ -5,7 +5,6 @@ from collections import defaultdict
 import numpy as np
 
 from benchmarks.multi_machine.log_model import parse_index
-from benchmarks.multi_machine.run_record import estimate_clock_offset_s
 
 SAVED = 2
 COUNTED, LATE, LOST, UNKNOWN = 1, 2, 3, 4
@@ -189,7 +188,7 @@ def list_closing_times_s(record):
         if entry.command is not None and entry.command.action == "resume" and committed_s < np.inf:
             resumed_s = committed_s
         if entry.version is not None:
-            deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, committed_s)
+            deadline_s = record.estimate_deadline_s(entry, committed_s)
     return closing_s
 
 
@@ -219,14 +218,16 @@ def check_cohort_sizes(record):
 
     In a round that waits for sleeping sensors, every invited one has the time to vote.
     """
-    violations, versions = [], record.get_version_entries()
+    violations, pairs = [], zip(record.entries, record.list_commit_times_s(), strict=True)
+    durations_s = {
+        entry.version.number: record.estimate_deadline_s(entry, time_s) - time_s
+        for entry, time_s in pairs
+        if entry.version is not None
+    }
     for state, entry in list_rounds(record):
         vote_count, invited_count = len(list_counted_sensors(entry)), entry.round.invited_count
-        start, period_s = (
-            versions[state.version_number],
-            state.settings.get("round_period_s", record.period_s),
-        )
-        has_waited = start.version.deadline_s - start.time_s > 2 * period_s
+        period_s = state.settings.get("round_period_s", record.period_s)
+        has_waited = durations_s[state.version_number] > 2 * period_s
         max_vote_share = MAX_INVITED_SHARE if has_waited else MAX_VOTE_SHARE
         is_large = max(invited_count / MAX_INVITED_SHARE, vote_count / max_vote_share) > state.cohort_size
         is_small = invited_count < MIN_INVITED_SHARE * state.cohort_size

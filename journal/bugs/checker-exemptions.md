@@ -69,6 +69,9 @@ Its 1% is half of the smallest change that is [known](../cohorts.md#when-a-chang
 because the previous round had left many invitations open. The votes of such a round now have the limit of its invitations, 2.5 times the cohort.
 With seed 43, a rollback from the review to the last labelled round waited for a longest sleep. cohorts.md allows that for a rollback that restarts the review, but the checker had recognized one only if its own entry had the new teacher.
 
+**A wrong deadline.** With seed 62, eight votes seemed saved in time but late. The leader's clock was an hour ahead, which the checker had read from the entry's time, but that is now the time on which two clocks agree.
+The votes had followed the true deadline. The checker now corrects a deadline by the injected offsets. With a clock that was behind, it had required no vote of such a round to count.
+
 **An error of the probe.** One receipt had called three batches saved 1.5 s before their recorded sync, during a replay. In a backlog a cloud node syncs a report to its table of deferred reports, confirms it, and merges it later, and the probe saw only the merge.
 The old record has no trace of that table, so it cannot prove that this was the cause; a test shows that the probe missed such reports. It now records them, and so also requires that they survive a restart.
 

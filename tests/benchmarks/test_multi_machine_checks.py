@@ -684,6 +684,16 @@ def test_rollback_may_wait_if_it_returns_from_the_review_to_a_labelled_round(has
     assert bool(progress_checks.check_progress(record)) != ((has_review, step) == (True, 0))
 
 
+@pytest.mark.parametrize("offset_s", [-13 * 3600, 3600])
+def test_wrong_clock_of_a_leader_moves_no_deadline_if_the_entry_has_the_other_clocks_time(offset_s):
+    record = create_record()
+    set_entry(1, version=replace(VERSIONS[1], deadline_s=20 + offset_s))(record)
+    fields = {"node": "cloud-0", "action": "wrong_clock_started", "clock_offsets_s": {"cloud-0": offset_s}}
+    record.events["supervisor"].append(create_event("fault", 5, **fields))
+    record.list_events("cloud", "collection_started")[1][1].update(time_s=30)
+    assert vote_checks.list_closing_times_s(record)[2] == 20
+
+
 @pytest.mark.parametrize(("first_datagram_s", "is_stall"), [(25, True), (30, False)])
 def test_stall_starts_with_the_first_datagram(first_datagram_s, is_stall):
     record = create_record()
