@@ -135,6 +135,11 @@ def _create_gateway_state(
         host=host,
         duty_cycle=duty_cycle,
         admission=AdmissionControl(duty_cycle),
+        challenges=SimpleNamespace(
+            send_challenge=lambda sensor_index, evidence, send_reply: send_reply(evidence.value),
+            record_session=lambda *_: None,
+            pop_challenge_count=lambda sensor_index: 0,
+        ),
         radio_meter=SimpleNamespace(get_hourly_bytes=lambda sensor_index: 0),
         generation=0,
         districts=SimpleNamespace(sensor_districts={}),
