@@ -51,7 +51,7 @@ So the answer to the first question is no. To the second: alarms waited for at m
 ### The second run
 
 `e04728f2` had the same machines, fleet and seed. The first run's script was not kept, so its times of the power losses and its options were reconstructed from its record. The checker had [become stricter](bugs/checker-exemptions.md#the-allowances-of-05).
-It had 63 rounds, 15,036 acknowledged votes, 14,154 recorded receipts, 206,218 due leak listings, two staged releases and 34 random faults of gateways, and took about 3.9 core-hours.
+It had 63 rounds, 15,036 acknowledged votes, 14,154 recorded receipts, 206,218 due leak listings, two staged releases and 34 random faults of gateways, and took about 4 core-hours.
 
 **It failed 1 of the 47 checks:** ten wakes [lacked their labels](bugs/labels-late-after-restart.md) after all servers had lost power. The failures of the adopted release did not recur, but this restore discarded no release.
 No list lacked a leak either. That shows no improvement, since this backup was under 20 s old and the restore discarded 5 entries, where the first one's was over 200 s old.
@@ -59,6 +59,24 @@ No list lacked a leak either. That shows no improvement, since this backup was u
 The first run's record answers the fourth question. Of its 216 missing listings, 181 were in one read 3 s after the restore, and 11 of the 30 s were a power loss. The largest district's last leaks then arrived 11 to 15 s after the restart.
 A replay has one upload of 32 reports per round trip, of which alarms get at most 16, in turns with labels. On the simulated clock, one gateway's 150 leaks with 10 reports each took up to 7.5 s at a round trip of 100 ms, and 12.5 s at 200 ms.
 At 260 ms the gateway treats its line as slow, and 16 of them had arrived after 20 s. The receipt that preceded its sync was probably [the probe's error](bugs/checker-exemptions.md#the-allowances-of-05).
+
+### The final run
+
+`5eea4c9c` ran once, with the second run's script, seed and limits, on other machines of the same sizes. The load draws its commands and gateway faults without a seed. This backup was 190 s old, and the restore discarded 94 entries and adopted a release.
+It had 59 rounds, 14,583 acknowledged votes, 11,939 recorded receipts, 83,335 due leak listings, one staged release, 13 power losses and 45 random faults of gateways, and took about 4 core-hours.
+
+**It failed 5 of the 47 checks, all on delays.** So the answer to the fifth question is no. Nothing acknowledged was lost: the checks of the logs, votes, commands and reads passed, and all alarms, batches, labels and releases were right at the end.
+
+| Report | Cause |
+|---|---|
+| 37 reads lacked 1,279 due leaks: 145 to 174 each in the 11 s after the restore, 17 to 64 from 45 to 62 s, and 1 to 13 from 69 to 134 s. All were marked as not current | The replay, which a power loss of all servers interrupted from 11 to 29 s. **The reads from 69 s on also lacked leaks that began after the restore,** and those after 120 s followed a release and two more power losses. Their cause was not traced |
+| 17 alarm events came later than two wakes: 16 were due 54 to 78 s after the restore, and one at 167 s | One sensor's three were old events in the largest district's replay. The others were not traced |
+| 176 wakes lacked due labels, 25 to 65 s after the restore | The [known causes](bugs/labels-late-after-restart.md): the gateways and the leader had just restarted, and the restore had discarded labels |
+| One wake ended without the release of 20 s before | Its gateway had restarted from an old disk while the cloud was lost. It served for 0.4 s before it had the adopted release. The sensor got that 50 s after its deployment, within P10's 65 s, but the check requires it of each wake |
+| One read of `alarms` was refused 11.8 s after its node's start | The node was still copying reports, from a peer that had connected 4 s after it started, and had finished 0.2 s later, just beyond the check's limit |
+
+The delays are worse than the first run's, whose backup was about as old. One run of each does not show whether the code, the machines or the probe caused that: the probe now decodes a tenth of the sensors' deferred reports on the cloud node's event loop.
+No receipt preceded its recorded sync. The run omits a duty cycle, broadcasts, review rounds, a lying gateway, partitions and packet loss, and all that the [runs on one machine](promise-check.md#the-final-runs) omit.
 
 ## Release 0.4: questions
 

@@ -24,6 +24,22 @@ Each run had 600 sensors, 10 gateways, 10% attackers, staged releases, closures,
 An earlier run with partitions found that a cloud node which heard its peers, but was not heard, refused `alarms`. `e647e7e5` fixed that.
 The [run on separate machines](multi-machine.md#release-05-results) failed. No run covered a second stage, closures with repairs, the forwarder, unattended retraining, P5's accuracy or P7's skew.
 
+### The final runs
+
+Four runs of `5eea4c9c` had the same fleet and kinds of fault as above, on two or three cores each, under the [stricter checker](bugs/checker-exemptions.md#the-allowances-of-05). Each ran once, and **each kept all 47 checks,** also after the checker's correction of deadlines.
+
+| Seed | Also | Rounds | Acknowledged votes | Due leak listings |
+|---|---|---|---|---|
+| 4001 | Full disks, compaction, new keys, `retrain`, a restore on the running cluster, changes of the topology, a stopped stage | 64 | 8,738 | 12,467 |
+| 4002 | Partitions, a lying gateway, wrong clocks on nodes and sensors | 71 | 9,444 | 11,507 |
+| 4003 | 18 review rounds, enrollments, 2 receptions by broadcast, a flood | 50 | 5,779 | 17,826 |
+| 4004 | The loss of all cloud disks, and a restore that discarded 31 entries with a release; three minutes | 55 | 7,464 | 6,627 |
+
+Before those, 21 runs of that day's earlier commits tested the checker, three of them with seeds 4001 to 4003. A seed fixes only the fleet, and not the commands or faults. Six had reports: two for [late labels](bugs/labels-late-after-restart.md) after a restore, which is open,
+one for a wait that the documents then stated, and three for errors of the checker. So a run with a restore does not always pass.
+
+The [final run on separate machines](multi-machine.md#the-final-run) failed five checks. No run covered a second stage, a stage's duration, a release that a verdict deployed, closures with repairs, stamped clips, C sensors, the sensors' disk faults, a real radio budget, the forwarder, unattended retraining, P5's accuracy or P7's skew.
+
 ### The metered hour
 
 `benchmarks/metered_fleet` runs 16 Python and 32 C sensors and six nodes as unchanged processes, with 3% loss, broadcasts, and 40 forged hellos a second at one gateway. A node and a sensor are killed every 150 s.
