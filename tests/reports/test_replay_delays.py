@@ -7,6 +7,7 @@ from tests.reports.test_restored_reports import RestoredCluster
 
 LEAKING_SENSORS, REPORT_COUNT = range(0, 450, 3), 10  # Gateway 0 serves every third sensor.
 MAX_LISTING_DELAY_S = 10
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
 class ReplayingCluster(RestoredCluster):
@@ -36,8 +37,21 @@ def test_a_new_leak_overtakes_the_replay_of_earlier_leaks():
     assert len(cluster.list_incomplete_sensors()) > len(LEAKING_SENSORS) / 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/replay-delays-after-restore.md")
+@known_issue
 def test_a_replay_delivers_a_large_districts_leaks_within_10_s():
     cluster = ReplayingCluster()
     cluster.scheduler.run_for(MAX_LISTING_DELAY_S)
     assert cluster.list_incomplete_sensors() == []
+
+
+@pytest.mark.parametrize("restarts_gateway", [False, pytest.param(True, marks=known_issue)])
+def test_a_new_leak_overtakes_earlier_leaks_that_report_again(restarts_gateway):
+    cluster = ReplayingCluster()
+    cluster.submit_report(create_report(0, 3, score_bin=255), LEAKING_SENSORS.stop)
+    for sensor in LEAKING_SENSORS:
+        cluster.submit_report(create_report(REPORT_COUNT, score_bin=255), sensor)
+    if restarts_gateway:
+        cluster.gateways[0].kill()
+        cluster.gateways[0].boot()
+    cluster.scheduler.run_for(MAX_LISTING_DELAY_S)
+    assert list(cluster.list_numbers(0, LEAKING_SENSORS.stop)) == [0, 1, 2]
