@@ -150,18 +150,20 @@ class Month:
             self._idle_bytes.append(sensors.metered_bytes - start_bytes)
         self._read_views(night)
 
+    def _read_evaluation(self) -> Evaluation:
+        """Also record its release."""
+        evaluation = self._nodes.client.get_view("evaluation", Evaluation)
+        self._releases += [evaluation.release] * (evaluation.release not in (None, *self._releases))
+        return evaluation
+
     def _read_views(self, night: int) -> None:
-        alarms, evaluation = (
-            self._nodes.client.get_view("alarms", Alarms),
-            self._nodes.client.get_view("evaluation", Evaluation),
-        )
+        alarms, evaluation = self._nodes.client.get_view("alarms", Alarms), self._read_evaluation()
         for row in alarms.alarms:
             self._listed_ids.add(row.alarm_id)
             if row.state != "silent":
                 key = int(row.sensor_id[1:]), round((row.start_s - self._clip_times_s[0]) / NIGHT_LENGTH_S)
                 (self._alarm_nights if row.state == "leak" else self._uncertain_alarms).setdefault(key, night)
         self._drift_nights += [night] * bool(evaluation.fleet.drift)
-        self._releases += [evaluation.release] * (evaluation.release not in (None, *self._releases))
         point, fleet = evaluation.operating_point, evaluation.fleet
         print(
             f"night {night - HISTORY_NIGHT_COUNT + 1}: release {evaluation.release} "
@@ -255,6 +257,7 @@ class Month:
             [list(map(agent.journal.get_label, range(sensors.night_count))) for agent in sensors.agents]
         )
         time.sleep(self._options.pause_s)
+        self._read_evaluation()  # A stage may have been approved after the last night's read.
         progress = nodes.run_command("labels", "status")["fleet"]
         idle_s = np.mean(self._idle_bytes, axis=0) * 8 / RadioSettings().bits_per_second
         scale = 1000 / max(1, len(honest) * len(nights))
