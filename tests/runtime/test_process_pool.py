@@ -1,7 +1,9 @@
 import multiprocessing
 import os
 import signal
+import threading
 import time
+from concurrent.futures import Future
 
 import pytest
 
@@ -39,3 +41,18 @@ def test_killed_worker_of_a_pool_is_no_internal_error(monkeypatch):
     monkeypatch.setattr(process_pool, "count_usable_cores", lambda: 2)
     with pytest.raises(StalledError, match="worker processes was killed"):
         map_in_processes(signal.raise_signal, [signal.SIGKILL] * 2, 2)
+
+
+def test_a_killed_worker_cancels_no_future_while_the_pool_breaks(monkeypatch):
+    """The pool's thread raises at a cancelled future, so the caller's thread must cancel none."""
+    cancellations, cancel = [], Future.cancel
+
+    def record_cancellation(future):
+        cancellations.append(threading.current_thread())
+        return cancel(future)
+
+    monkeypatch.setattr(Future, "cancel", record_cancellation)
+    monkeypatch.setattr(process_pool, "count_usable_cores", lambda: 2)
+    with pytest.raises(StalledError, match="was killed"):
+        process_pool.map_in_processes(os._exit, [1] * 2, 2)
+    assert threading.current_thread() not in cancellations

@@ -5,8 +5,9 @@ import os
 import signal
 import threading
 import traceback
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import contextmanager
 from typing import TypeVar, cast
@@ -46,7 +47,21 @@ def start_jobs(
             yield map(function, jobs)
             return
         with open_pool(worker_count) as pool:
-            yield pool.map(function, jobs, chunksize=chunk_size)
+            chunks = (jobs[start : start + chunk_size] for start in range(0, len(jobs), chunk_size))
+            yield _iterate_results(deque(pool.submit(_run_chunk, function, chunk) for chunk in chunks))
+
+
+def _run_chunk(function: Callable[[JobT], ResultT], jobs: Sequence[JobT]) -> list[ResultT]:
+    return [function(job) for job in jobs]
+
+
+def _iterate_results(futures: deque[Future[list[ResultT]]]) -> Iterator[ResultT]:
+    """Unlike `Executor.map`, cancel nothing after an error; the pool's shutdown does that.
+
+    Python 3.11's pool raises if it finds a cancelled future while it breaks, and then ends no worker.
+    """
+    while futures:
+        yield from futures.popleft().result()
 
 
 @contextmanager
