@@ -21,7 +21,7 @@ from tests.upgrade import clips
 
 # The log holds the addresses, so they are fixed, below the ports that `init` allocates. Releases before 0.4.0
 # share those from 9731. Give each later one its own, so that its tests can run beside theirs.
-FIRST_PORT = 9751
+FIRST_PORT = 9771
 # The other columns of `sensors list` change with each contact.
 SENSOR_COLUMNS = ("sensor_id", "district_id", "index", "is_revoked", "key_generation")
 NODE_NAMES = [f"{role}-{index}" for role in ("cloud", "gateway") for index in range(3)]

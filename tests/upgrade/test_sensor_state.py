@@ -38,7 +38,7 @@ def test_each_clip_is_in_one_batch_and_keeps_its_label(fixture_directory, reques
     config = replace(config, recordings_directory=recordings / "S8")
     with closing(SqliteStore(config.state_directory)) as store:
         expected_labels = [0] * 8  # Releases before 0.3.0 knew only the files.
-        if "0.4.0" in request.node.name:
+        if "0.4.0" in request.node.name or "0.5.0" in request.node.name:
             expected_labels = [0] * 2 + [2] * 6  # of the fixture's closure
         elif store.scan(HISTORY_TABLE):
             expected_labels = [0] + [2] * 3 + [0] * 4
