@@ -51,8 +51,8 @@ def build_night_cells(nights_by_sensor: Mapping[int, Sequence[Night]]) -> NightC
 class NightTable:
     """It takes 273 bytes per sensor, and 728 more from the first write with levels on.
 
-    Invariant: it has the cells of the RETAINED_NIGHT_COUNT highest nights that were ever written. So the order
-    of writes to different cells does not matter, and a clock that jumps ahead expires one night and not all.
+    Invariant: it has the cells of the RETAINED_NIGHT_COUNT highest nights that were ever written. So the
+    order of writes to different cells does not matter, and a clock that jumps ahead expires only one night.
     """
 
     def __init__(self, sensor_count: int = 0) -> None:
