@@ -22,6 +22,7 @@ from maskvote.protocol.backhaul_messages import (
     UncountedVotes,
     VersionSignature,
 )
+from maskvote.protocol.cluster_versions import CLUSTER_VERSION, get_alpn_protocol
 from maskvote.protocol.config import NodeConfig, split_address
 from maskvote.protocol.keys import Identity
 from maskvote.provisioning.addresses import allocate_local_addresses
@@ -33,6 +34,8 @@ from maskvote.runtime.host import Host
 from maskvote.runtime.redial_backoff import MIN_REDIAL_DELAY_S, DialResult
 from maskvote.runtime.shell import LoopClock
 from maskvote.runtime.store import SqliteStore
+
+CURRENT_PROTOCOL = get_alpn_protocol(CLUSTER_VERSION)
 
 
 class RecordingNode:
@@ -59,7 +62,7 @@ async def wait_until(condition):
 
 
 async def connect_client(
-    directory, client_name, link_timeout_s=60.0, protocol=links.ALPN_PROTOCOL, is_connected=True
+    directory, client_name, link_timeout_s=60.0, protocol=CURRENT_PROTOCOL, is_connected=True
 ):
     """Return the server's host and node, and the client's stream writer."""
     authority = create_authority(directory / "authority", {}, {})
@@ -130,6 +133,25 @@ def test_incompatible_release_is_refused_by_name(tmp_path, caplog):
 
     uvloop.run(run_client())
     assert "gateway-0 runs an incompatible release" in caplog.text
+
+
+@pytest.mark.parametrize(("active_version", "is_admitted"), [(5, True), (6, False)])
+def test_gateway_of_the_previous_release_is_admitted_until_finalize(tmp_path, active_version, is_admitted):
+    async def run_client():
+        host, node, _ = await connect_client(tmp_path, "gateway-0", is_connected=False)
+        host.versions.activate_version(active_version)
+        context = create_tls_context(node.client_config, is_server=False)
+        context.set_alpn_protocols(["maskvote/7"])
+        _, writer = await asyncio.open_connection(
+            *split_address(node.client_config.bind_address), ssl=context
+        )
+        await wait_until(lambda: node.peers or host.counters["rejected_incompatible_release"])
+        assert node.peers == ["gateway-0"] * is_admitted
+        assert host.versions.is_incompatible("gateway-0") != is_admitted
+        assert host.versions.get_release("gateway-0") == "0.5.0"
+        writer.close()
+
+    uvloop.run(run_client())
 
 
 def test_peer_that_sends_keepalives_but_does_not_read_is_disconnected(tmp_path, monkeypatch):

@@ -39,6 +39,9 @@ class UpgradedCluster(RunningCluster):
         if "alarms" in self.expected:  # 0.1.0 has neither alarms nor imported labels.
             clips.write_leak_nights(self.directory / "recordings")
 
+    def finalize_upgrade(self):
+        assert wait_until(lambda: self.run_json("upgrade", "finalize"), "the finalization")["is_finalized"]
+
     def assert_field_data_is_kept(self):
         assert self.run_json("labels", "list") == self.expected.get("labels", [])
         history, listed = self.run_json("alarms", "--history"), self.run_json("alarms")
@@ -48,6 +51,8 @@ class UpgradedCluster(RunningCluster):
         for expected in self.expected.get("alarms", []):
             assert sum(expected.items() <= row.items() for row in history) == 1
             # The fixture's nights are old, so the sensor also becomes silent, which is an alarm of its own.
+            if expected["state"] == "silent":
+                continue
             rows = [row for row in listed if row["sensor_id"] == expected["sensor_id"]]
             (alarm,) = (row for row in rows if row["state"] != "silent")
             assert (alarm["state"], alarm["start"]) == (expected["state"], expected["start"])
@@ -133,6 +138,7 @@ def test_training_goes_on_after_a_crash_at_each_step_of_the_migrations(cluster):
         return not any(commit_numbers.values())
 
     wait_until(restart_crashed_processes, "the last crash")
+    cluster.finalize_upgrade()
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
     cluster.assert_history_is_kept()
 
@@ -149,6 +155,7 @@ def test_the_schedule_ends_with_review_rounds_once_one_sensor_has_labels(cluster
     cluster.start_sensors()
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
+    cluster.finalize_upgrade()
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT, round_kind="labelled")
     cluster.client.run_command(ImportLabels(["S0"], LabelRanges([1_700_000_000], [1_700_086_400], [1])))
     if "closures" in cluster.expected:  # With the closure's sensor, three leak holders need no review.
@@ -175,6 +182,7 @@ def test_training_goes_on_and_the_backup_restores(cluster, fixture_directory):
 
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
+    cluster.finalize_upgrade()
     for _ in range(2):
         cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
     cluster.assert_history_is_kept()
@@ -190,8 +198,9 @@ def test_training_goes_on_and_the_backup_restores(cluster, fixture_directory):
     wait_until(
         lambda: cluster.run("restore", fixture_directory / "cluster.backup", "--after-disk-loss"), "a restore"
     )
-    cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
     assert [row["sensor_id"] for row in cluster.run_json("sensors", "list", "--revoked")] == ["S1"]
     cluster.assert_field_data_is_kept()
     audit = [row["command_id"] for row in cluster.run_json("audit")]
     assert audit[:-1] == [row["command_id"] for row in cluster.expected["audit"]]
+    cluster.finalize_upgrade()
+    cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)

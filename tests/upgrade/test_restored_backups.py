@@ -87,6 +87,7 @@ def test_backup_of_an_earlier_release_returns_after_the_loss_of_all_disks(cluste
     expected = [row["command_id"] for row in cluster.expected["audit"]]
     assert [row["command_id"] for row in cluster.run_json("audit")][:-1] == expected
     cluster.start_sensors()
+    cluster.finalize_upgrade()
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
 
 

@@ -38,7 +38,10 @@ def test_each_clip_is_in_one_batch_and_keeps_its_label(fixture_directory, reques
     config = replace(config, recordings_directory=recordings / "S8")
     with closing(SqliteStore(config.state_directory)) as store:
         expected_labels = [0] * 8  # Releases before 0.3.0 knew only the files.
-        if "0.4.0" in request.node.name or "0.5.0" in request.node.name:
+        file_labels = [1, 2] * 4
+        if "0.5.0" in request.node.name:  # The fixture's closure covers every night.
+            file_labels, expected_labels = [2] * 8, [2] * 8
+        elif "0.4.0" in request.node.name:
             expected_labels = [0] * 2 + [2] * 6  # of the fixture's closure
         elif store.scan(HISTORY_TABLE):
             expected_labels = [0] + [2] * 3 + [0] * 4
@@ -48,6 +51,6 @@ def test_each_clip_is_in_one_batch_and_keeps_its_label(fixture_directory, reques
         for _ in range(2):
             history, journal = asyncio.run(scan_clips(store, config))
             assert len(history.clips.names) == sum(entry.batch.clip_count for entry in journal.entries) == 16
-            assert history.get_label_values().tolist() == [1, 2] * 4 + expected_labels
+            assert history.get_label_values().tolist() == file_labels + expected_labels
             assert FIRST_NIGHT_S in [entry.batch.declared_start_s for entry in journal.entries]
         assert not any(map(store.scan, clip_migration.OBSOLETE_TABLES))

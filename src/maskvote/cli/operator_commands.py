@@ -23,6 +23,7 @@ from maskvote.cli import (
     sensor_details,
     start,
     status,
+    upgrade,
 )
 from maskvote.cli.operator_options import expand_session
 
@@ -93,6 +94,9 @@ GROUPS: dict[tuple[str, str], Commands] = {
         "revoke": membership.run_revoke_command,
         "override-quorum": membership.run_override_command,
     },
+    ("upgrade", "Follow an upgrade of the nodes, and finalize it."): Commands(
+        status=upgrade.run_status_command, finalize=upgrade.run_finalize_command
+    ),
     ("operators", "Issue and revoke operators' credentials."): {
         "list": credentials.run_list_command,
         "issue": credentials.run_issue_command,

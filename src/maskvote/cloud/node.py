@@ -11,6 +11,7 @@ import msgspec
 
 from maskvote.cloud.commands.open_labels import OpenLabelMigration
 from maskvote.cloud.commands.retraining import Retrainer
+from maskvote.cloud.commands.upgrade import require_upgraded_nodes
 from maskvote.cloud.dispatch.service import DispatchService
 from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.gateways.certifier import Certifier
@@ -33,6 +34,7 @@ from maskvote.cloud.rounds.proposer import ChangeBuilder, DoneCallback, NotLeade
 from maskvote.cloud.rounds.releaser import Releaser
 from maskvote.cloud.rounds.stalls import STALL_TABLE, StallRegister
 from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.commands import Command, FinalizeUpgrade
 from maskvote.cloud.state.migration import upgrade_parts
 from maskvote.cloud.state.pair_keys import get_sealed_keys, list_gateways_without_keys
 from maskvote.cloud.state.revocation_codec import read_genesis_gateways
@@ -116,6 +118,7 @@ class CloudNode:
         self._fan_out: FanOut = FanOut(host, config, self.index, self._can_relay, self._get_update_duration_s)
         self.state = ClusterState(self.log)
         compute_specification_hash(self.state.parameters.settings)  # It refuses constants that differ.
+        host.versions.activate_version(self.state.cluster_version)
         self._duty_cycle_announcer = DutyCycleAnnouncer(host, self._peers)
         self._announce_duty_cycle()
         self._stalls = StallRegister(host, self.state)
@@ -348,6 +351,11 @@ class CloudNode:
         self._apply_log_change()
         self._proposer.submit_change(build, on_done)
 
+    def check_command(self, command: Command) -> None:
+        """Raise InputError if the leader's sessions forbid `command`. Call it in the change's builder."""
+        if isinstance(command, FinalizeUpgrade) and command.cluster_version > self.state.cluster_version:
+            require_upgraded_nodes(self.host.versions, self._peers, command.cluster_version)
+
     def learn_cloud_addresses(self, records: tuple[NodeRecord, ...]) -> None:
         """After the loss of all disks, only the backup or the operator knows where a node has moved."""
         self._cloud_directory.update_addresses(records)
@@ -387,7 +395,7 @@ class CloudNode:
                 wait_reason = coordinator.delay_reason
             elif wait_reason is None and self._certifier.certified is None:
                 wait_reason = f"version {version.number} lacks the signature of a second cloud node"
-        elif wait_reason is None and (delay := self._stalls.get_delay()) and not self.state.control.is_paused:
+        elif wait_reason is None and (delay := self._stalls.get_delay()) and not self.state.is_paused:
             wait_reason = delay.reason
         states = {index: session.state for index, session in sorted(sessions.items()) if session.state}
         announced = find_announced_deadline(self.host, self.state, self._publisher.list_deadlines())
@@ -472,7 +480,11 @@ class CloudNode:
             self.host.record_event("leader_ready", index=self.index)
         self._was_leader = self.log.is_leader
         self._pauses.handle_log_change()
-        if self._applied_topology != (self.log.get_part_hash("topology"), self.log.is_started):
+        is_new_version = self.host.versions.activate_version(self.state.cluster_version)
+        if is_new_version or self._applied_topology != (
+            self.log.get_part_hash("topology"),
+            self.log.is_started,
+        ):
             self._apply_topology()
         self._announce_duty_cycle()
         self._certifier.sign_version()
@@ -534,13 +546,13 @@ class CloudNode:
             self.host.broadcast(peers, messages.CloudAddresses(self.state.topology.clouds))
 
     def _apply_topology(self) -> None:
-        """Dial the cloud nodes with higher indexes, and end the sessions of revoked or replaced nodes."""
+        """Dial the cloud nodes with higher indexes, and disconnect revoked, replaced and old nodes."""
         self._applied_topology = self.log.get_part_hash("topology"), self.log.is_started
         self._cloud_directory.update_addresses(self.state.topology.clouds)
         self._set_dial_targets()
         self._send_cloud_addresses(list(self._peers))
         for name, identity in list(self._peers.items()):
-            if not self.is_authorized(identity):
+            if not self.is_authorized(identity) or self.host.versions.is_outdated(name):
                 self.host.transport.disconnect(name)
                 self.handle_disconnect(name)
         for identity in list(self._gateway_identities):  # A reply outlives its session.

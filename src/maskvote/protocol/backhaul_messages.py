@@ -5,6 +5,7 @@ from typing import Annotated, Any
 import msgspec
 
 from maskvote.protocol.byte_patches import Patch
+from maskvote.protocol.cluster_versions import ReleaseNotice
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Role
 from maskvote.protocol.log_messages import (
     NULL_BALLOT,
@@ -495,6 +496,7 @@ class RelayReplies(Message, frozen=True, tag=66):
 CloudToCloudMessage = (
     CloudLogMessage
     | CloudReportMessage
+    | ReleaseNotice
     | CloudAddresses
     | VersionSignature
     | EarlySummaries
@@ -527,6 +529,7 @@ CloudToGatewayMessage = (
 )
 GatewayToCloudMessage = (
     WitnessReply
+    | ReleaseNotice
     | GatewayState
     | RoundSchedule
     | CloudAddresses

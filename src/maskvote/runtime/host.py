@@ -17,6 +17,7 @@ from maskvote.runtime.background import BackgroundScheduler
 from maskvote.runtime.clock import Callback as Callback
 from maskvote.runtime.clock import Clock as Clock
 from maskvote.runtime.clock import Timer as Timer
+from maskvote.runtime.peer_versions import PeerVersions
 from maskvote.runtime.row_errors import RowErrors
 from maskvote.runtime.store import Store
 
@@ -138,6 +139,7 @@ class Host:
         self.scrub_interval_s = SCRUB_INTERVAL_S
         self.counters: defaultdict[str, int] = defaultdict(int)  # Counter's `+=` takes twice as long.
         self.row_errors = RowErrors(self.counters)
+        self.versions = PeerVersions(clock)
         # The transport adds each peer whose message is still arriving, and each cloud node that sends any
         # bytes. The state machine removes it.
         self.partial_read_peers: set[str] = set()

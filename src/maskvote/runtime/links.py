@@ -10,6 +10,7 @@ Sessions follow these rules:
   Both ends check the certificate against the log again.
 - A node with an older log also accepts a cloud node's later key if another cloud node lists it, or most
   gateways do.
+- A session uses the highest cluster version that both ends speak, which ALPN negotiates.
 - A gateway's TLS records have at most 4 kB, for slow lines.
 """
 
@@ -29,6 +30,13 @@ from cryptography import x509
 
 from maskvote.errors import StorageError
 from maskvote.protocol.backhaul_messages import DECODERS
+from maskvote.protocol.cluster_versions import (
+    CLUSTER_VERSION,
+    FIRST_ROLLING_VERSION,
+    ReleaseNotice,
+    get_alpn_protocol,
+    list_spoken_versions,
+)
 from maskvote.protocol.config import NodeConfig, split_address
 from maskvote.protocol.keys import (
     CLOUD_NODE_COUNT,
@@ -51,8 +59,8 @@ from maskvote.runtime.tls_connection import (
     TlsServerConnection,
 )
 
-# Raised with every incompatible change of a backhaul message. Nodes with different values refuse each other.
-ALPN_PROTOCOL = "maskvote/7"
+# The server selects the first of its protocols that the client offers.
+ALPN_VERSIONS = {get_alpn_protocol(number): number for number in list_spoken_versions(CLUSTER_VERSION)}
 MAX_FRAME_SIZE_BYTES = {"cloud": 256 * 2**20, "gateway": 64 * 2**20}
 # A peer that sends keepalives but reads nothing would otherwise grow the write buffer without bound.
 MAX_BUFFERED_FRAME_COUNT = 2
@@ -74,7 +82,7 @@ logger = logging.getLogger(__name__)
 
 
 class IncompatibleReleaseError(ValueError):
-    """The peer has a certificate of this cluster, but another ALPN_PROTOCOL."""
+    """The peer has a certificate of this cluster, but speaks no cluster version that this node accepts."""
 
 
 class Session(asyncio.Protocol):
@@ -124,7 +132,9 @@ class Session(asyncio.Protocol):
         if self.role == "cloud":
             self.links.host.partial_read_peers.add(self.peer)
         for message in messages:
-            if self.peer is not None:
+            if self.peer is not None and isinstance(message, ReleaseNotice):
+                self.links.host.versions.record_release(self.peer, message.release)
+            elif self.peer is not None:
                 self.links.deliver_message(self, self.peer, message)
         if self.peer is not None and (self._reader.has_partial_frame or not data):
             self.links.host.record_partial_read(self.peer)
@@ -199,15 +209,17 @@ class Session(asyncio.Protocol):
         tls = self.transport.get_extra_info("ssl_object")
         self.links.host.counters["resumed_handshakes" if tls.session_reused else "full_handshakes"] += 1
         identity = read_identity(x509.load_der_x509_certificate(tls.getpeercert(binary_form=True)))
-        if tls.selected_alpn_protocol() != ALPN_PROTOCOL:
-            raise IncompatibleReleaseError(
-                f"{identity.name} runs an incompatible release, which does not speak {ALPN_PROTOCOL}; "
-                "install the same release of maskvote on every node"
-            )
         if self.expected_peer not in (None, identity.name):
             raise ValueError(f"the peer is {identity.name}, not {self.expected_peer}")
         if not self.links.node.is_authorized(identity):
             raise ValueError(f"{identity.name}, generation {identity.generation}, is not authorized")
+        versions, cluster_version = self.links.host.versions, ALPN_VERSIONS.get(tls.selected_alpn_protocol())
+        is_between_clouds = self.links.role == parse_node_name(identity.name)[0] == "cloud"
+        if not versions.admit_session(identity.name, cluster_version, is_between_clouds):
+            raise IncompatibleReleaseError(
+                f"{identity.name} runs an incompatible release; "
+                f"this node runs maskvote {versions.release}, and both need the same release"
+            )
         return identity
 
 
@@ -230,9 +242,9 @@ class Links:
         self._next_warning_times_s: dict[str, float] = {}
         self._server_context = create_tls_context(config, is_server=True)
         self._client_context = create_tls_context(config, is_server=False)
-        self._server_context.set_alpn_protocols([ALPN_PROTOCOL])
+        self._server_context.set_alpn_protocols(list(ALPN_VERSIONS))
         # An election must not wait for the handshakes of thousands of gateways.
-        self._client_context.set_alpn_protocols([ALPN_PROTOCOL] + [PRIORITY_PROTOCOL] * (role == "cloud"))
+        self._client_context.set_alpn_protocols([*ALPN_VERSIONS] + [PRIORITY_PROTOCOL] * (role == "cloud"))
         if role == "cloud":
             enable_resumption(self._server_context)
         self._resumable_sessions: dict[str, ssl.SSLSession | None] = {}  # by dialed peer
@@ -293,6 +305,9 @@ class Links:
         self.host.flush()  # Messages that were queued for the previous session must not enter this one.
         session.peer = identity.name
         self._sessions[identity.name] = session
+        versions = self.host.versions
+        if session.role == "cloud" and versions.get_session_version(identity.name) >= FIRST_ROLLING_VERSION:
+            session.write_frame(encode_frame(ReleaseNotice(versions.release)))
         self.node.handle_connect(identity)
 
     def close_session(self, session: Session) -> None:

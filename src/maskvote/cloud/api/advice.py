@@ -15,6 +15,10 @@ _ADVICE_BY_PATTERN = {
         "start the others with empty directories. If the log then waits, restore a backup. Repeat the "
         "commands of the other branch."
     ),
+    r"incompatible release": (
+        "Install this cloud node's release of maskvote on the refused nodes, and restart them. They keep "
+        "their state. `maskvote upgrade status` lists each node's release."
+    ),
     r"hold no log": "Both commands need the authority directory, and all three cloud nodes.",
     r"cloud nodes answered|second cloud node": (
         "Start a second cloud node, even with an empty disk, or repair the network between the cloud nodes."

@@ -9,7 +9,7 @@ from http import HTTPStatus
 import msgspec
 from aiohttp import web
 
-from maskvote.cloud.api import recovery, writes
+from maskvote.cloud.api import recovery, upgrade, writes
 from maskvote.cloud.api.alarm_reads import ALARM_PARAMETERS, FILTER_PARAMETERS, HISTORY_PARAMETERS
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.backup_writer import BackupWriter
@@ -95,6 +95,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/audit", lists.get_audit, "command_id", "operator", "action", *PAGE_PARAMETERS),
         read("/v1/operators", lists.get_operators, "role", *PAGE_PARAMETERS),
         read("/v1/registry", reader.get_registry),
+        read("/v1/upgrade", partial(upgrade.get_upgrade, node)),
         read("/v1/configuration", reader.get_configuration),
         read("/v1/shared-clips", reader.get_shared_clips),
         read("/v1/alarms", reader.alarms.stream_alarms, *ALARM_PARAMETERS, needs_catch_up=False),

@@ -34,7 +34,7 @@ PHASE_REASONS = {
 def build_status(node: CloudNode) -> Status:
     round_status, log = node.get_status(), node.log
     clouds, gateways = _list_clouds(node, round_status), _list_gateways(node, round_status)
-    absence = _describe_absence(node.state.topology, [*clouds, *gateways]) + _describe_damage(node)
+    absence = _describe_absence(node, [*clouds, *gateways]) + _describe_damage(node)
     absence += _describe_missing_reports(node) + _describe_unusable_input(node)
     absence += (link_faults := _describe_partner_links(round_status) + _describe_expired_certificates(node))
     keyless = _format_names(
@@ -53,6 +53,9 @@ def build_status(node: CloudNode) -> Status:
     # Each connection begins in this state, so it does not degrade the health.
     unanswered = list(map(get_gateway_name, node.reports.replays.list_unanswered_gateways()))
     reason += _format_names("gateways whose first upload is awaited", unanswered)
+    is_finalized = node.state.cluster_version == node.host.versions.highest_version
+    if log.is_caught_up and not is_finalized and "upgrade finalize" not in reason:
+        reason += "; the upgrade awaits `maskvote upgrade finalize`"
     if log.is_caught_up and list_missing_report_keys(node.state):
         reason += (
             "; the cloud lacks report keys, so gateways could forge reports "
@@ -123,12 +126,15 @@ def _format_names(label: str, names: list[str]) -> str:
     return f"; {label}: {', '.join(names[:MAX_LISTED_NAMES])}{remainder}" if names else ""
 
 
-def _describe_absence(topology: Topology, rows: list[NodeRow]) -> str:
+def _describe_absence(node: CloudNode, rows: list[NodeRow]) -> str:
     """Return a suffix for the reason. It is empty if no node is missing and each district has a gateway."""
+    topology = node.state.topology
     enrolled = set(topology.list_enrolled_gateways())
     unserved = [entry.name for entry in topology.districts if enrolled.isdisjoint(entry.get_gateways())]
+    down, is_refused = [row.node for row in rows if row.state == "down"], node.host.versions.is_incompatible
     return (
-        _format_names("unavailable", [row.node for row in rows if row.state == "down"])
+        _format_names("refused for an incompatible release", list(filter(is_refused, down)))
+        + _format_names("unavailable", [name for name in down if not is_refused(name)])
         + _format_names("connected and catching up", [row.node for row in rows if row.state == "catching_up"])
         + _format_names("districts without a gateway", unserved)
     )
@@ -204,7 +210,7 @@ def _is_round_open(node: CloudNode, status: RoundStatus) -> bool:
     """Return False also if this node may lack the latest version."""
     state, newest_version = node.state, max(status.gateway_versions.values(), default=None)
     is_known = node.log.is_caught_up or state.version.number == newest_version
-    return is_known and state.version.is_training and not state.control.is_paused
+    return is_known and state.version.is_training and not state.is_paused
 
 
 def _assess_health(node: CloudNode, status: RoundStatus, absence: str) -> tuple[Health, str]:
@@ -214,6 +220,8 @@ def _assess_health(node: CloudNode, status: RoundStatus, absence: str) -> tuple[
         return "stalled", f"the release of version {job.version_number} failed: {node.releaser.failure}"
     if state.control.is_paused:
         return "paused", f"an operator paused training; `maskvote resume` continues it{absence}"
+    if state.awaits_upgrade and state.version.is_training:
+        return "paused", f"the schedule waits for `maskvote upgrade finalize`{absence}"
     is_stage_overdue = node.field.stages.is_overdue()
     stage_reason = (
         f"{OVERDUE_STAGE_REASON}; " * is_stage_overdue
@@ -290,7 +298,7 @@ def _list_gateways(node: CloudNode, status: RoundStatus) -> list[NodeRow]:
 def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
     state = node.state
     version, revoked_count = state.version, int(np.count_nonzero(state.fleet.get_revoked()))
-    phase: str = "paused" if state.control.is_paused else status.phase
+    phase: str = "paused" if state.is_paused else status.phase
     releases, job = state.releases, state.release_job
     note = f"the release of version {job.version_number} is being computed" if job else releases.note
     note, staged = node.field.stages.describe_stage() or note, releases.staged_release

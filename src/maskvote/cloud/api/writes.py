@@ -11,6 +11,7 @@ from maskvote.cloud.api.authorization import DISPATCHER_REFUSAL, ROOT_KEY_REFUSA
 from maskvote.cloud.api.parameters import parse_integer
 from maskvote.cloud.api.preparation import CommandPreparer, decode_json
 from maskvote.cloud.api.reads import ReleasePendingError
+from maskvote.cloud.api.upgrade import wait_for_redials
 from maskvote.cloud.commands.apply import (
     PreparedCommand,
     RepeatedCommandError,
@@ -26,6 +27,7 @@ from maskvote.cloud.state.commands import (
     CommandResult,
     DispatchCommand,
     EnrollOperator,
+    FinalizeUpgrade,
     ImportLabels,
     RecordRecovery,
     Retrain,
@@ -165,10 +167,13 @@ async def _commit_command(
         raise ForbiddenError(ROOT_KEY_REFUSAL)
     if isinstance(body.command, RecordRecovery) or getattr(body.command, "is_override", False):
         raise InputError("only /v1/recovery and /v1/override record a recovery in the audit trail")
+    if isinstance(body.command, FinalizeUpgrade):
+        await wait_for_redials(node)
 
     def build_change(state: ClusterState) -> Change:
         if isinstance(body.command, Retrain) and find_command_index(state, body.command_id) is None:
             _require_release_verdict(node)
+        node.check_command(body.command)
         # A delayed round may never close without the change, as when its invited sensors do not exist.
         # Labels only choose who is invited, so they are no reason to discard votes.
         is_import = isinstance(body.command, ImportLabels)

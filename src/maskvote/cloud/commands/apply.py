@@ -14,6 +14,7 @@ from maskvote.cloud.commands import training as training_commands
 from maskvote.cloud.commands.label_import import import_labels
 from maskvote.cloud.commands.restore import restore_training
 from maskvote.cloud.commands.retraining import build_start_parts
+from maskvote.cloud.commands.upgrade import finalize_upgrade
 from maskvote.cloud.field.tables import configure_alarms
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
@@ -141,6 +142,7 @@ def _may_change_revocations(command: commands.Command) -> bool:
         | commands.RollBack
         | commands.ApproveRelease
         | commands.Configure
+        | commands.FinalizeUpgrade
         | commands.ImportLabels
         | commands.DispatchCommand
         | commands.UpdateSensors
@@ -216,6 +218,8 @@ def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: comma
             )
         case commands.Restore():
             return restore_training(state, command)
+        case commands.FinalizeUpgrade():
+            return finalize_upgrade(state, command.cluster_version)
         case commands.EnrollSensors():
             return fleet_commands.enroll_sensors(state, command) | _add_sites(state, command)
         case commands.UpdateSensors():

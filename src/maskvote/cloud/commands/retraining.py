@@ -101,6 +101,7 @@ def find_blocker(state: ClusterState) -> str:
     """Return what an unattended schedule must wait for, or nothing."""
     blockers = {
         "`maskvote resume`": state.control.is_paused,
+        "`maskvote upgrade finalize`": state.awaits_upgrade,
         "the running schedule": state.version.is_training,
         "the staged release": state.releases.staged is not None,
         "the release that is being computed": bool(state.release_jobs),

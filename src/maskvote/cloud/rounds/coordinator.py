@@ -99,14 +99,14 @@ class Coordinator:
         state = self._state
         if state.release_job is not None:
             return False
-        if not state.version.is_training or state.control.is_paused:
+        if not state.version.is_training or state.is_paused:
             return True
         return self._stalls.get_delay() is None and self.estimate_remaining_s() > 0
 
     def get_phase(self) -> Phase:
         if not self._state.version.is_training:
             return "finished"
-        if self._state.control.is_paused:
+        if self._state.is_paused:
             return "paused"
         if self._is_proposed or (self.collection is not None and self.collection.is_complete):
             return "commit"
@@ -120,7 +120,7 @@ class Coordinator:
 
     def get_schedule(self) -> RoundSchedule:
         state, remaining_s = self._state, self.get_remaining_s()
-        is_paused, is_release_pending = state.control.is_paused, self._publisher.is_release_pending()
+        is_paused, is_release_pending = state.is_paused, self._publisher.is_release_pending()
         return RoundSchedule(
             state.version.number + 1, self.attempt, remaining_s, is_paused, is_release_pending
         )

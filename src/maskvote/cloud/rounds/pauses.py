@@ -17,7 +17,7 @@ class PauseTracker:
         self._may_be_paused, self.end_s = True, -math.inf
 
     def handle_log_change(self) -> None:
-        may_be_paused = self._state.control.is_paused or not self._state.log.is_caught_up
+        may_be_paused = self._state.is_paused or not self._state.log.is_caught_up
         if self._may_be_paused and not may_be_paused and was_round_resumed(self._state):
             self.end_s = self._host.duration_clock.get_time_s()
         self._may_be_paused = may_be_paused

@@ -22,7 +22,7 @@ from maskvote.cloud.state.cohort_parts import (
 from maskvote.cloud.state.district_sensors import DistrictSensors, FleetSplitter
 from maskvote.cloud.state.early_start import NEXT_COHORT_PART, EarlyStart, plan_early_start
 from maskvote.cloud.state.enrollments import ENROLLMENTS_PART
-from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, encode_part
+from maskvote.cloud.state.migration import CLUSTER_VERSION_PART, FORMATS_PART, PART_FORMATS, encode_part
 from maskvote.cloud.state.release_state import ReleaseJob, Releases
 from maskvote.cloud.state.review_state import (
     REVIEW_PART,
@@ -38,6 +38,7 @@ from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
+from maskvote.protocol.cluster_versions import CLUSTER_VERSION, FIRST_ROLLING_VERSION
 from maskvote.protocol.cohorts import (
     BACKOFF_FACTOR,
     add_sleep_limit,
@@ -82,7 +83,7 @@ MIN_WAITING_FLEET_SIZE = 10
 
 
 class Control(msgspec.Struct, frozen=True):
-    """While paused, the open round keeps its votes and is not closed."""
+    """`is_paused` is set by `maskvote pause`; see ClusterState.is_paused."""
 
     is_paused: bool = False
     requires_approval: bool = False
@@ -214,6 +215,20 @@ class ClusterState:
     @property
     def control(self) -> Control:
         return self.read_part("control", Control)
+
+    @property
+    def cluster_version(self) -> int:
+        return self.read_part(CLUSTER_VERSION_PART, int)
+
+    @property
+    def awaits_upgrade(self) -> bool:
+        """Gateways of release 0.5.0 may be connected, and cannot take part in this release's rounds."""
+        return self.cluster_version < FIRST_ROLLING_VERSION
+
+    @property
+    def is_paused(self) -> bool:
+        """While paused, the open round keeps its votes and is not closed."""
+        return self.control.is_paused or self.awaits_upgrade
 
     @property
     def releases(self) -> Releases:
@@ -445,7 +460,7 @@ def _compute_pause_sleep_s(state: ClusterState, now_s: float, cluster_time_s: fl
     if BACKOFF_FACTOR * pause_s < period_s or not state.version.is_training:
         return 0.0
     end_s = cluster_time_s
-    if not state.control.is_paused:
+    if not state.is_paused:
         if (resume := _find_resume_record(state)) is None:
             return 0.0
         end_s = resume.time_s
@@ -712,6 +727,7 @@ def build_genesis_content(
     version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
     parts = {
         FORMATS_PART: PART_FORMATS,
+        CLUSTER_VERSION_PART: CLUSTER_VERSION,
         "parameters": parameters,
         "next_parameters": parameters,
         "retired_shared_clips": b"",

@@ -117,6 +117,12 @@ class RecordRecovery(BaseCommand, frozen=True, tag="recovery"):
     key_set: KeySet | None = None
 
 
+class FinalizeUpgrade(BaseCommand, frozen=True, tag="finalize_upgrade"):
+    """Switch on the formats of `cluster_version`, which the leader and all connected nodes must speak."""
+
+    cluster_version: Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
+
+
 class DistrictAssignment(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: Name
     primary: GatewayIndex
@@ -270,6 +276,7 @@ Command = (
     | Configure
     | Restore
     | RecordRecovery
+    | FinalizeUpgrade
     | EnrollSensors
     | RevokeSensors
     | ReinstateSensors

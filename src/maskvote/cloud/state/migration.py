@@ -13,14 +13,16 @@ from maskvote.cloud.state.enrollments import ENROLLMENTS_PART, derive_enrollment
 from maskvote.cloud.state.release_state import Candidate, Releases
 from maskvote.consensus.part_view import RecordReader
 from maskvote.errors import InputError
+from maskvote.protocol.cluster_versions import UNRECORDED_CLUSTER_VERSION
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
 from maskvote.training.cohort import CohortProgress
 
-FORMATS_PART = "formats"
+FORMATS_PART, CLUSTER_VERSION_PART = "formats", "cluster_version"
 # A new field with a default that describes the old data needs no new format. Any other change raises the
 # part's number here, and adds its conversion to _UPGRADES.
 PART_FORMATS = {
+    CLUSTER_VERSION_PART: 1,
     PLAN_PART: 1,
     PROGRESS_PART: 1,
     ENROLLMENTS_PART: 1,
@@ -81,6 +83,7 @@ def _add_wait_time(parts: Parts, _: RecordReader) -> object:
 
 # By part name: returns the part in the current format, as bytes or as a value for MessagePack.
 _UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
+    CLUSTER_VERSION_PART: lambda *_: UNRECORDED_CLUSTER_VERSION,
     ENROLLMENTS_PART: _find_enrollments,
     PLAN_PART: _plan_cohort,
     PROGRESS_PART: lambda *_: CohortProgress(),
