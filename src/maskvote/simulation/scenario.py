@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
-from maskvote.model.settings import MAX_WIDTH
+from maskvote.model.settings import MAX_WIDTH, Recipe
 from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, MIN_DUTY_CYCLE
 from maskvote.training.round_counts import choose_min_round_count
 
@@ -67,6 +67,7 @@ class ModelTable(Table, frozen=True, kw_only=True):
     mask_bits_per_weight: Literal[1, 3] = 1
     width: Annotated[int, Meta(ge=1, le=MAX_WIDTH)] | None = None
     min_vote_clips: Annotated[int, Meta(ge=1, le=100_000)] | None = None
+    recipe: Recipe | None = None
 
 
 class AvailabilityTable(Table, frozen=True, kw_only=True):

@@ -52,6 +52,7 @@ def create_scenario_settings(scenario: Scenario, trusted: LabelledClips) -> Trai
         mask_bits_per_weight=model.mask_bits_per_weight,
         width=model.width,
         sensor_count=sum(scenario.get_district_sizes()),
+        recipe=model.recipe,
         min_vote_clip_count=model.min_vote_clips,
         stops_on_convergence=scenario.rounds is None,
     )
@@ -82,6 +83,7 @@ def plan_scenario(
     counts = choose_round_counts(
         np.bincount(cells[cells >= 0] % STRATUM_COUNT, minlength=STRATUM_COUNT),
         None if is_automatic else settings.round_count,
+        settings.is_self_trained,
     )
     settings = replace(settings, round_count=counts.total, review_round_count=counts.review)
     planner = create_planner(settings, radio, registry, districts)

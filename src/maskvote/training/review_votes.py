@@ -7,7 +7,7 @@ A sensor uses 32 clips: the latest 8 of each label, and then the latest.
 
 1. An unlabelled clip's margin above the threshold is 0.4 times the teacher's plus 0.6 times the current
    version's. If version 0 has more clear alarms at the site than the teacher has alarms, their mean replaces
-   the teacher.
+   the teacher. A self-trained model has no teacher, and the margin is the current version's.
 2. Bayes' rule turns the margins into leak probabilities. A site has no leak, a share of independent ones, or
    one run of at least 3 clips, so an isolated alarm counts as no leak.
 3. The batch has 16 of the clips, slightly varied, and 20 transplants: a sound's power, added to one of the
@@ -44,6 +44,8 @@ CURRENT_VERSION_SHARE = 0.6  # of a clip's margin
 RUN_PRIOR, MIN_RUN_LENGTH = 1.0, 3
 LEAK_SHARES = np.array([0, 0.1, 0.2, 0.3, 0.4, 0.55, 0.7, 0.85], np.float32)[:, None]
 LEAK_SHARE_PRIOR = np.array([0.3, *[0.1] * 7], np.float32)
+# Without a teacher, a site with a noise on scattered nights would confirm its own false alarms.
+SELF_TRAINING_SHARE_PRIOR = np.array([0.3, *[0.01] * 7], np.float32)
 TEMPERATURE, LIKELIHOOD_FLOOR = 0.6, 0.05  # the floor bounds a clip's likelihood ratio by 21
 VARIED_CLIP_COUNT, TRANSPLANTS_PER_CLASS, OWN_TRANSPLANT_COUNT = 16, 10, 8  # in one vote
 # Only clear leaks are transplanted. Copies of weak alarms would reinforce a poisoned teacher's false ones.
@@ -112,7 +114,7 @@ class _RandomStream:
         return rows[(self.draw_fractions(count) * len(rows)).astype(np.intp)]
 
 
-def compute_leak_posterior(margins: Floats) -> Floats:
+def compute_leak_posterior(margins: Floats, share_prior: Floats = LEAK_SHARE_PRIOR) -> Floats:
     """Return each clip's leak probability, given the `margins` [n] of one site's clips, oldest first.
 
     Either a share of the clips are leaks independently, or one run of consecutive clips is. An isolated alarm
@@ -121,7 +123,7 @@ def compute_leak_posterior(margins: Floats) -> Floats:
     probabilities = compute_probabilities(margins / TEMPERATURE).astype(np.float64)
     ratios = (LIKELIHOOD_FLOOR + probabilities) / (LIKELIHOOD_FLOOR + 1 - probabilities)
     likelihoods = 1 - LEAK_SHARES + LEAK_SHARES * ratios
-    share_weights = LEAK_SHARE_PRIOR * likelihoods.prod(axis=1)
+    share_weights = share_prior * likelihoods.prod(axis=1)
     products = np.append(1, ratios.cumprod())
     is_run = np.triu(np.ones((len(products), len(products))), MIN_RUN_LENGTH)  # by start and end
     run_weights = RUN_PRIOR * is_run / max(1, is_run.sum()) * products / products[:, None]
@@ -142,6 +144,8 @@ def _combine_margins(
     settings: TrainingSettings, publication: Publication, teachers: Teachers, features: Floats
 ) -> Floats:
     """The teacher keeps the labels from drifting, and `publication` adds what the rounds have corrected."""
+    if settings.is_self_trained:
+        return compute_margins(settings, publication, features)
     margins, initial, current = (
         compute_margins(settings, entry, features) for entry in (*teachers, publication)
     )
@@ -159,7 +163,8 @@ def review_site(
     margins, targets = np.float32(LABEL_MARGIN) * (2 * labels - 1), labels.astype(np.float32)
     if (is_unlabelled := labels == NO_LABEL).any():
         margins[is_unlabelled] = _combine_margins(settings, publication, teachers, features[is_unlabelled])
-        targets[is_unlabelled] = compute_leak_posterior(margins)[is_unlabelled]
+        share_prior = SELF_TRAINING_SHARE_PRIOR if settings.is_self_trained else LEAK_SHARE_PRIOR
+        targets[is_unlabelled] = compute_leak_posterior(margins, share_prior)[is_unlabelled]
     clips = center_views(settings.scaling, features)
     quiet_count = max(MIN_QUIET_COUNT, int(np.count_nonzero(targets < 0.5)))
     levels = np.sort(clips[..., : settings.scaling.band_count], axis=0)

@@ -3,6 +3,9 @@
 Each voted layer's gradient is whitened with Kronecker factors (Martens and Grosse, K-FAC, ICML 2015) of the
 calibration clips at version 0. All sensors apply the same map, so the mean vote stays close to that map
 applied to the fleet's gradient, and firmware can store the matrices instead of computing them.
+
+A self-trained model votes on all convolutions. Their full matrices would take 52 kB more flash, so each
+whitens its three taps with one block: that of the center tap.
 """
 
 from dataclasses import dataclass
@@ -22,10 +25,11 @@ from maskvote.model.network import (
     split_layers,
 )
 from maskvote.model.scaling import compute_inverse_root
-from maskvote.model.settings import BIAS_ROW_COUNT, TrainingSettings
+from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE, TrainingSettings
 
 # In mean eigenvalues. A covariance is singular, since its bias rows are equal; the damped one never is.
 WHITENING_DAMPING = 0.3
+BLOCK_BIAS_FACTOR = 0.3  # of the bias rows of a convolution that is whitened by tap
 
 
 @dataclass(frozen=True)
@@ -54,6 +58,20 @@ def _compute_whitening_matrix(values: Floats) -> Floats:
     return compute_inverse_root(rows.T @ rows, WHITENING_DAMPING)
 
 
+def is_whitened_by_tap(settings: TrainingSettings, layer_index: int) -> bool:
+    """Whether the layer's `left` matrix is block diagonal, with the same block for each tap."""
+    return settings.is_self_trained and 0 < layer_index < len(settings.channel_counts)
+
+
+def _compute_input_matrix(settings: TrainingSettings, layer_index: int, inputs: Floats) -> Floats:
+    if not is_whitened_by_tap(settings, layer_index):
+        return _compute_whitening_matrix(append_bias_inputs(inputs))
+    block = _compute_whitening_matrix(np.split(inputs, KERNEL_SIZE, axis=2)[KERNEL_SIZE // 2])
+    matrix = BLOCK_BIAS_FACTOR * np.eye(inputs.shape[2] + BIAS_ROW_COUNT, dtype=np.float32)
+    matrix[:-BIAS_ROW_COUNT, :-BIAS_ROW_COUNT] = np.kron(np.eye(KERNEL_SIZE), block)
+    return matrix
+
+
 @lru_cache(maxsize=4)
 def _build_whiteners(settings: TrainingSettings, levels: bytes) -> list[LayerWhitener]:
     network = apply_mask(settings, get_kept_shares(settings, levels))
@@ -65,7 +83,7 @@ def _build_whiteners(settings: TrainingSettings, levels: bytes) -> list[LayerWhi
     return [
         LayerWhitener(
             index,
-            _compute_whitening_matrix(append_bias_inputs(forward.inputs[index])),
+            _compute_input_matrix(settings, index, forward.inputs[index]),
             _compute_whitening_matrix(errors[index]),
             signs[index],
         )

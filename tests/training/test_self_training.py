@@ -1,0 +1,69 @@
+"""The recipe `self_training`: review rounds on all layers, labelled by the current version."""
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import Publication
+from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE, TrainingSettings, create_settings
+from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
+from maskvote.training import whitening
+from maskvote.training.pretraining import create_pretrained_settings
+from maskvote.training.review_votes import NO_LABEL, Site, Teachers, review_site
+from maskvote.training.round_counts import choose_round_counts
+
+
+@pytest.fixture(scope="module")
+def fleet() -> FleetData:
+    return generate_fleet_data("builtin", 1, [4], test_clips_per_sensor=2, trusted_clip_count=60)
+
+
+@pytest.fixture(scope="module")
+def trusted(fleet: FleetData) -> LabelledClips:
+    return fleet.trusted
+
+
+@pytest.fixture(scope="module")
+def settings(trusted: LabelledClips) -> TrainingSettings:
+    return create_pretrained_settings(trusted, 1, width=8, pretraining_step_count=100, recipe="self_training")
+
+
+def test_a_vote_covers_all_layers(trusted):
+    assert create_settings(trusted, 1, recipe="self_training").vote_size_bytes == 1885
+    assert create_settings(trusted, 1, recipe="teacher").vote_size_bytes == 581
+
+
+def test_only_the_recipe_self_training_is_stored(trusted, settings):
+    assert "recipe" not in msgspec.to_builtins(create_settings(trusted, 1, recipe="teacher"))
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(settings), type=TrainingSettings).is_self_trained
+
+
+@pytest.mark.parametrize("stratum_sizes", [(1000, 0, 0), (900, 80, 20), (0, 300, 700)])
+def test_all_rounds_are_review_rounds(stratum_sizes):
+    assert choose_round_counts(np.array(stratum_sizes), 12, True) == (12, 12)
+    total, review = choose_round_counts(np.array(stratum_sizes), None, True)
+    assert total == review
+
+
+def test_the_taps_of_a_convolution_share_one_whitening_block(settings):
+    unaware = replace(settings, recipe=msgspec.UNSET)
+    pairs = zip(*(whitening.get_whiteners(entry, b"") for entry in (settings, unaware)), strict=True)
+    for whitener, full in pairs:
+        assert np.array_equal(whitener.right, full.right)
+        if whitener.layer_index not in (1, 2, 3):
+            assert np.array_equal(whitener.left, full.left)
+            continue
+        size = (len(whitener.left) - BIAS_ROW_COUNT) // KERNEL_SIZE
+        block, rows = whitener.left[:size, :size], np.random.default_rng(0).normal(size=len(whitener.left))
+        taps = [block @ tap for tap in np.split(rows[:-BIAS_ROW_COUNT], KERNEL_SIZE)]
+        assert whitener.left @ rows == pytest.approx(np.append(taps, 0.3 * rows[-BIAS_ROW_COUNT:]), abs=1e-5)
+        assert not np.allclose(block, np.diag(block.diagonal()))
+
+
+def test_the_current_version_alone_labels_the_clips(fleet, settings):
+    site = Site(0, fleet.train[0].features, np.full(len(fleet.train[0]), NO_LABEL, np.int8), b"")
+    silent, alarming = (Publication(settings.initial_levels, 0, threshold) for threshold in (1000.0, -1000.0))
+    assert review_site(settings, silent, Teachers(alarming, alarming), site).targets.max() < 0.01
+    assert review_site(settings, alarming, Teachers(silent, silent), site).targets.min() > 0.9
