@@ -88,6 +88,8 @@ FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "n": lambda scenario, value: _set_table(scenario, "fleet", sensors=int(value)),
     "equal": lambda scenario, _: _set_table(scenario, "fleet", size_spread=0.0),
     "single": lambda scenario, _: _add_single_sensor_district(scenario),
+    "self_training": lambda scenario, _: _set_table(scenario, "model", recipe="self_training"),
+    "rounds": lambda scenario, value: replace(scenario, rounds=int(value)),
     "cohort": lambda scenario, value: _set_table(scenario, "aggregation", cohort_size=int(value)),
 }
 

@@ -58,6 +58,12 @@ def release_undefended_model(run, trusted):
     return create_model(run.settings, levels, trusted)
 
 
+def compute_best_accuracy(scores, labels):
+    """Return the balanced accuracy at the best threshold, which has half the noise of the deployed one's."""
+    is_leak = labels[np.argsort(-scores)]
+    return 50 + 50 * float((is_leak.cumsum() / is_leak.sum() - (~is_leak).cumsum() / (~is_leak).sum()).max())
+
+
 def _format_means(rows):
     names = dict.fromkeys(name for row in rows for name in row)
     return ", ".join(f"{name} {np.mean([row[name] for row in rows if name in row]):.2f}" for name in names)

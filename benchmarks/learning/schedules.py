@@ -77,16 +77,10 @@ def record_triggered_clips(scenario, fleet):
     return None
 
 
-def compute_best_accuracy(scores, labels):
-    """Return the balanced accuracy at the best threshold, which has half the noise of the deployed one's."""
-    is_leak = labels[np.argsort(-scores)]
-    return 50 + 50 * float((is_leak.cumsum() / is_leak.sum() - (~is_leak).cumsum() / (~is_leak).sum()).max())
-
-
 def score_run(run, fleet, triggered, scores_release):
     def score(name, scores):
         return {
-            f"{name}_best_accuracy": compute_best_accuracy(scores, test.labels),
+            f"{name}_best_accuracy": common.compute_best_accuracy(scores, test.labels),
             f"{name}_recall_1pct": evaluation.compute_recall_at_false_positive_rate(scores, test.labels),
         }
 
