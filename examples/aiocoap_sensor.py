@@ -48,7 +48,8 @@ async def fetch_and_vote(
     client.client_credentials[f"{uri}/*"] = FilesystemSecurityContext(str(empty_directory))
     reply = await client.request(aiocoap.Message(code=aiocoap.FETCH, uri=f"{uri}/")).response
 
-    _, data = read_varint(reply.payload[8:])
+    section_header, data = read_varint(reply.payload[8:])
+    data = data[: section_header // 8]  # Further sections may follow the version.
     flags, signatures, data = data[0], (data[1:65], data[65:129]), data[129:]
     number, data = read_varint(data)
     epoch, data = read_varint(data)

@@ -39,7 +39,7 @@ Reply kinds 4 to 6 had another meaning up to 0.3.0, whose sensors never ask for 
 
 | Capability bit | Of a sensor | Of a gateway |
 |---|---|---|
-| 0x01 | sends report extensions | accepts them; set only from cluster version 6 on |
+| 0x01 | sends report extensions | accepts them |
 | 0x02 | takes versions from broadcast rounds | sends them |
 | 0x04 | votes in granted slots | grants them |
 | 0x08 | downloads model settings | |

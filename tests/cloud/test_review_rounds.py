@@ -11,16 +11,14 @@ from maskvote.cloud.gateways.publisher import get_round_plan
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.trusted_clips import get_shared_clip_groups
 from maskvote.gateway.reporter import Reporter
-from maskvote.gateway.sensor_updates import UpdateCache
 from maskvote.gateway.wakes import WakePlanner
 from maskvote.model.clips import LabelledClips, encode_clips
 from maskvote.protocol import review_messages
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.level_diffs import replace_teacher_levels
-from maskvote.protocol.sensor_messages import FetchRequest, Participation, Section, decode_fetch_reply
 from maskvote.simulation.deterministic.deployment import create_key_set
 from tests.cloud.review_harness import ReviewCluster
-from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
+from tests.simulation.deterministic.scenarios import commit_rounds
 
 
 def start_review(retained_entry_count=1000, **options):
@@ -161,21 +159,6 @@ def test_sensors_without_clips_abstain_in_a_review_round():
     record = cluster.list_rounds()[-1]
     assert (decode_bitmap(record.counted).tolist(), record.abstention_count) == ([0, 1], 7)
     assert {fields["sensor_index"] for fields in cluster.events["teacher_accepted"]} == {0, 1}
-
-
-@pytest.mark.parametrize("is_abstaining", [False, True])
-def test_a_client_without_sections_votes_or_abstains_as_in_a_labelled_round(is_abstaining):
-    cluster = start_review()
-    cluster.stop_sensors([3])
-    commit_rounds(cluster, 1)
-    intake = cluster.gateways[0].node.intake
-    wait_until(cluster, lambda: intake.certified.version == cluster.state.version, "the version")
-    reply = decode_fetch_reply(
-        UpdateCache(intake).build_fetch_reply(3, FetchRequest(0, is_abstaining=is_abstaining))[0]
-    )
-    assert set(reply.sections) == (set() if is_abstaining else {Section.VERSION})
-    assert (reply.participation is Participation.VOTE_NEEDED) != is_abstaining
-    assert (3 in intake.vote_log.abstainers) == is_abstaining
 
 
 def fail_over(cluster):

@@ -83,7 +83,7 @@ class BroadcastAnnouncer:
     ) -> tuple[WakePlan, dict[Section, bytes]]:
         """Also announce the windows of a release that the reply omits, or that precedes the next fetch."""
         plan_wake = partial(self._planner.plan_wake, sensor_index, is_abstaining)
-        if not request.supports_sections or not self._is_enabled(sensor_index):
+        if not self._is_enabled(sensor_index):
             return plan_wake(lacks_release), {}
         wake_s = min(MAX_WAKE_DURATION_S, WAKE_DURATION_PERIODS * self._intake.parameters.round_period_s)
         base = self._select_base_release(sensor_index, request, lacks_release)

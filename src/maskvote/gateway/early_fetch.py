@@ -18,7 +18,12 @@ from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.report_backhaul import EARLY_FETCH_CURSOR
 from maskvote.protocol.sensor_messages import RequestSection
 
-_READ_ONLY_SECTIONS = {RequestSection.TOKEN_REQUEST, RequestSection.REVIEW_INPUTS, RequestSection.REPLY_LIMIT}
+_READ_ONLY_SECTIONS = {
+    RequestSection.TOKEN_REQUEST,
+    RequestSection.REVIEW_INPUTS,
+    RequestSection.REPLY_LIMIT,
+    RequestSection.CAPABILITIES,
+}
 
 
 def admit_early_fetch(intake: VoteIntake, sensor_index: int, plaintext: bytes) -> bytes | None:

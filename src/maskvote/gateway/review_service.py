@@ -56,8 +56,8 @@ class ReviewService:
         return True
 
     def is_abstaining(self, request: FetchRequest) -> bool:
-        """A sensor without labels still votes in a review round, if it supports them."""
-        if self.kind.teacher_number is None or not request.supports_sections:
+        """A sensor without labels still votes in a review round."""
+        if self.kind.teacher_number is None:
             return request.is_abstaining
         return request.is_abstaining and _decode_held_inputs(request).lacks_clips
 
@@ -69,7 +69,7 @@ class ReviewService:
         genesis_levels: bytes | None,
     ) -> dict[Section, bytes]:
         """Return the sections for a sensor that is to vote."""
-        if not request.supports_sections or not (kind := messages.encode_round_kind(self.kind)):
+        if not (kind := messages.encode_round_kind(self.kind)):
             return {}
         sections, held, key_set = {Section.ROUND: kind}, _decode_held_inputs(request), self._key_set
         if self.kind.teacher_number is None:

@@ -20,6 +20,7 @@ from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome
 
 MAX_PINNED_UPDATE_COUNT = 1024
+CAPABILITIES = messages.Capability.REPORT_EXTENSIONS
 _UNKNOWN_BASE = -1
 # The version is last, because the teacher and the release can be coded against it.
 _OMISSION_ORDER = Section.LABEL_PAGE, Section.SHARED_CLIPS, Section.TEACHER, Section.RELEASE, Section.VERSION
@@ -40,7 +41,9 @@ NO_UPDATE = Update(b"")
 
 
 def _encode_update(request: FetchRequest, sections: dict[Section, bytes]) -> Update:
-    """Omit large sections until the reply is within the sensor's limit."""
+    """Add the capabilities on request, and omit large sections to keep the sensor's reply limit."""
+    if messages.RequestSection.CAPABILITIES in request.sections:
+        sections = sections | {Section.CAPABILITIES: encode_varint(CAPABILITIES)}
     data = messages.encode_sections(sections)
     if limit := request.sections.get(messages.RequestSection.REPLY_LIMIT):
         available_bytes = messages.decode_reply_limit(limit) - messages.FETCH_HEADER.size
@@ -103,8 +106,7 @@ class UpdateCache:
                     Participation.NOT_INVITED,
                     plan._replace(sleep_s=delay_s, retry_periods=1),
                 )
-        if request.supports_sections:
-            sections |= self._sleep_limits.build_sections(version, request.held_version, sections)
+        sections |= self._sleep_limits.build_sections(version, request.held_version, sections)
         if request.needs_clock:
             sections = self._add_clock_sections(sections)
         if request.needs_usage:
@@ -235,7 +237,7 @@ class UpdateCache:
 
     def _build_label_sections(self, sensor_index: int, request: FetchRequest) -> dict[Section, bytes]:
         key_set = self._intake.certified.key_set
-        if not request.supports_sections or request.key_generation > key_set.generation:
+        if request.key_generation > key_set.generation:
             return {}
         page = self._intake.reports.find_label_page(sensor_index, request.label_cursor, key_set.generation)
         if page is None:

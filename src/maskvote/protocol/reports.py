@@ -142,9 +142,13 @@ def decode_report(data: bytes, held_release: int) -> Report:
     token = HeldToken(reader.read_bytes(TOKEN_SIZE_BYTES), _read_offset(reader, stamp)) if flags & 1 else None
     batches, max_count = list[Batch](), min(MAX_REPORT_BATCH_COUNT, MAX_BATCH_NUMBER - first_number)
     while not reader.is_at_end:
-        if len(batches) == max_count:
+        clip_count, flags = divmod(reader.read_varint(4 + MAX_BATCH_CLIP_COUNT.bit_length()), 16)
+        if not clip_count:  # It is an extension of kind `flags`, and this release knows none.
+            reader.read_bytes(reader.read_varint())
+        elif len(batches) == max_count:
             raise ValueError(f"the report from batch {first_number} has more than {max_count} batches")
-        batches.append(_read_batch(reader, stamp))
+        else:
+            batches.append(_read_batch(reader, stamp, clip_count, flags))
     return Report(journal_id, stamp, release, first_number, tuple(batches), token)
 
 
@@ -203,8 +207,7 @@ def _encode_batch(batch: Batch, stamp: Stamp) -> bytes:
     return data + batch.score_bin.to_bytes() + encode_varints(*counts)
 
 
-def _read_batch(reader: PayloadReader, stamp: Stamp) -> Batch:
-    clip_count, flags = divmod(reader.read_varint(4 + MAX_BATCH_CLIP_COUNT.bit_length()), 16)
+def _read_batch(reader: PayloadReader, stamp: Stamp, clip_count: int, flags: int) -> Batch:
     source, start, end = BatchSource(flags >> 1 & 3), UNKNOWN_STAMP, UNKNOWN_STAMP
     first_s = last_s = clock_minutes = 0
     if source < BatchSource.IMPORT:
@@ -226,7 +229,7 @@ def _read_batch(reader: PayloadReader, stamp: Stamp) -> Batch:
         has_used_leaks = not (revision := reader.read_varint())
         revision = revision or reader.read_varint()
         outcomes = tuple(reader.read_varint() for _ in NO_OUTCOMES)
-    if clip_count < max(1, positive_count) or has_outcomes > revision:
+    if clip_count < positive_count or has_outcomes > revision:
         raise ValueError(f"a batch's {clip_count=}, {positive_count=} or {revision=} is invalid")
     scores = score_bin, positive_count, bool(flags & 1)
     evaluation = revision, outcomes, has_used_leaks

@@ -4,7 +4,7 @@ import math
 import struct
 from collections.abc import Mapping
 from contextlib import suppress
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 from functools import lru_cache
 from typing import TypeVar
 
@@ -79,6 +79,7 @@ class Section(IntEnum):
     VERSION = 1
     RELEASE = 2
     CLOCK = 3
+    CAPABILITIES = 6
     USAGE = 7
     RECEIPT = 8
     TOKEN = 9
@@ -99,8 +100,15 @@ class RequestSection(IntEnum):
     REVIEW_INPUTS = 2
     REPLY_LIMIT = 3
     DEVICE = 4
+    CAPABILITIES = 5
     UNANSWERED = 7
     CLOCK_NONCE = 8
+
+
+class Capability(IntFlag):
+    """What one end of a session supports. The other end ignores the bits that it does not know."""
+
+    REPORT_EXTENSIONS = 0x01
 
 
 class Challenge(msgspec.Struct, frozen=True):
@@ -131,8 +139,9 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     needs_usage: bool = False  # the sensor's bytes in the last hour, as the gateway has metered them
     is_query: bool = False  # changes nothing, and gets only what `needs_clock` and `needs_version` ask for
     is_last_resort: bool = False  # the latest fetch at the other gateway has failed
-    prefers_broadcast: bool = False  # implies `supports_sections`; 0.3.0 gave its flag another meaning
-    supports_sections: bool = False  # of kind 8 or higher, for the rest of the session; `sections` implies it
+    prefers_broadcast: bool = False  # implies `supports_sections`
+    # Gateways up to 0.5.0 need it once per session, to send kinds 8 and higher. `sections` implies it.
+    supports_sections: bool = False
     sections: dict[RequestSection, bytes] = {}
     # It decodes a release against the held one. It is sent only with `specification`, for the session.
     supports_release_base: bool = False
