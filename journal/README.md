@@ -20,6 +20,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Uncertain clips](uncertain-clips.md)
 - [Starting a cluster from a model file](start-from-model.md)
 - [Tying a stored model to its code](model-specification.md)
+- [Signatures name their model](model-ids.md)
 - [What a vote reveals](vote-privacy.md)
 - [Exporting the model](export.md)
 

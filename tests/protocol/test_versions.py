@@ -38,6 +38,8 @@ def test_two_cloud_signatures_are_accepted():
         {"epoch": 3},
         {"deadline_s": 4201},
         {"is_training": False},
+        {"model_id": b"a" * 32},
+        {"model_id": b"a" * 31},
         {"publication": replace(VERSION.publication, levels=bytes([0, 1, 1]))},
         {"publication": replace(VERSION.publication, step=6)},
         {"publication": replace(VERSION.publication, threshold=0.25)},

@@ -21,7 +21,7 @@ class ReviewService:
         self._anchor, self.kind, self.keys = anchor, messages.RoundKind(), ReviewKeys()
         self._teacher: messages.CertifiedTeacher | None = None
         self._clip_groups: list[messages.SharedClips] = []
-        self._version_levels = b""
+        self._version_levels = self._model_id = b""
 
     def apply_update(self, update: RoundUpdate) -> bool:
         """Return False, and change nothing, if the round would lack a valid teacher.
@@ -43,12 +43,13 @@ class ReviewService:
             return False
         self._teacher, self.keys = certified, replace(self.keys, teacher=key)
         self.kind, self._key_set, self._version_levels = update.kind, key_set, levels
+        self._model_id = update.certified.version.model_id
         return True
 
     def apply_clip_groups(self, groups: list[messages.SharedClips]) -> bool:
         """Return whether they have replaced the held ones. Call this only after `apply_update`."""
         if not groups or not all(
-            messages.are_clips_signed(self._anchor, group, self._key_set) for group in groups
+            messages.are_clips_signed(self._anchor, group, self._key_set, self._model_id) for group in groups
         ):
             return False
         self._clip_groups = groups

@@ -8,6 +8,7 @@ never changes: a new value needs a new version, so that stored models and cluste
 import hashlib
 import json
 import math
+import struct
 from functools import cache, lru_cache
 from importlib import import_module
 from importlib.resources import files
@@ -21,6 +22,7 @@ from maskvote.model.settings import TrainingSettings
 NETWORK_VERSION = 1
 # Sensors and exported firmware must agree with it, so it changes only with the meaning of a vote.
 RULE_VERSION = 2
+MODEL_ID_SIZE_BYTES = 32
 
 
 class Specification(msgspec.Struct, frozen=True):
@@ -89,6 +91,21 @@ def get_specification(settings: TrainingSettings) -> Specification:
             f"maskvote implements {implemented_hash[:8].hex()} and would give other scores"
         )
     return specification
+
+
+@lru_cache(maxsize=8)
+def compute_model_id(settings: TrainingSettings) -> bytes:
+    """Return the SHA-256 of all that determines a mask's scores: specification, seed, widths and scaling.
+
+    Signatures cover it, so its layout never changes (docs/reference/protocol.md).
+    """
+    scaling, counts = settings.scaling, settings.channel_counts
+    sizes = (*counts, settings.hidden_count, scaling.band_count)
+    fields = struct.pack(
+        f">QBB{len(sizes)}H", settings.seed, settings.mask_bits_per_weight, len(counts), *sizes
+    )
+    content = compute_scoring_hash(scaling.feature_version) + fields + scaling.offsets + scaling.projection
+    return hashlib.sha256(b"maskvote model 1" + content).digest()
 
 
 @lru_cache(maxsize=8)

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.model.settings import TrainingSettings
+from maskvote.model.specification import compute_model_id
 from maskvote.protocol.keys import Identity, KeySet, parse_node_name
 from maskvote.training.cohort import count_cell_sensors, get_cell_indexes
 from maskvote.training.plan_radio import RadioSettings
@@ -24,6 +25,8 @@ class ClusterParameters(msgspec.Struct, frozen=True):
 
     `cohort_seed` decides which sensors vote together, so sensors must not learn it.
     With `is_round_count_fitted`, the labels decide the number of rounds, and otherwise only their kinds.
+    `is_later_model` says that the cluster was created with another model than that of `settings`. It is not
+    encoded otherwise, because a gateway of 0.5.0 must reproduce the bytes of its assignment.
     """
 
     settings: TrainingSettings
@@ -32,6 +35,12 @@ class ClusterParameters(msgspec.Struct, frozen=True):
     cohort_seed: int = 0
     radio: RadioSettings | None = None
     is_round_count_fitted: bool = False
+    is_later_model: bool | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def signed_model_id(self) -> bytes:
+        """The `model_id` of the versions and releases that are trained with these parameters."""
+        return compute_model_id(self.settings) if self.is_later_model else b""
 
 
 class NodeRecord(msgspec.Struct, frozen=True):

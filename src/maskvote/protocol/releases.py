@@ -7,16 +7,17 @@ import msgspec
 
 from maskvote.model.mask import Publication
 from maskvote.protocol.keys import KeySet, TrustAnchor
-from maskvote.protocol.versions import Certificate, is_content_certified
+from maskvote.protocol.versions import Certificate, build_signature_prefix, is_content_certified
 
 
-class Release(msgspec.Struct, frozen=True):
+class Release(msgspec.Struct, frozen=True, omit_defaults=True):
     """`number` is that of the version it was computed from. It only rises, since a rollback adds a
-    version."""
+    version. `model_id` is that version's."""
 
     number: int
     publication: Publication
     novelty: bytes = b""
+    model_id: bytes = b""
 
 
 class CertifiedRelease(msgspec.Struct, frozen=True):
@@ -33,14 +34,13 @@ def compute_release_hash(release: Release) -> bytes:
 
 
 def get_signed_release_content(cluster_id: bytes, release: Release) -> bytes:
-    return (
-        b"maskvote release 1" + cluster_id + struct.pack(">I", release.number) + compute_release_hash(release)
-    )
+    prefix = build_signature_prefix("release", cluster_id, release.model_id)
+    return prefix + struct.pack(">I", release.number) + compute_release_hash(release)
 
 
 def is_release_certificate_valid(anchor: TrustAnchor, certified: CertifiedRelease) -> bool:
     try:
         content = get_signed_release_content(anchor.cluster_id, certified.release)
-    except (struct.error, OverflowError):
+    except (struct.error, OverflowError, ValueError):
         return False
     return is_content_certified(anchor, content, certified.certificate, certified.key_set)

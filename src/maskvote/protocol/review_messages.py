@@ -19,16 +19,17 @@ from maskvote.protocol.keys import (
 )
 from maskvote.protocol.updates import HELD_BASE_FLAG, THRESHOLD, encode_certificate, read_certificate
 from maskvote.protocol.varints import PayloadReader, encode_varint, encode_varints
-from maskvote.protocol.versions import Certificate, is_content_certified
+from maskvote.protocol.versions import Certificate, build_signature_prefix, is_content_certified
 
 _REVIEW_FLAG, _STATISTIC_FLAG = 1, 2
 
 
-class Teacher(msgspec.Struct, frozen=True):
+class Teacher(msgspec.Struct, frozen=True, omit_defaults=True):
     """`number` is that of the first version whose round uses it. Teacher 0 is version 0."""
 
     number: int
     publication: Publication
+    model_id: bytes = b""
 
 
 class CertifiedTeacher(msgspec.Struct, frozen=True):
@@ -68,25 +69,29 @@ def compute_teacher_hash(teacher: Teacher) -> bytes:
 
 
 def get_signed_teacher_content(cluster_id: bytes, teacher: Teacher) -> bytes:
-    return b"maskvote teacher 1" + cluster_id + teacher.number.to_bytes(4) + compute_teacher_hash(teacher)
+    prefix = build_signature_prefix("teacher", cluster_id, teacher.model_id)
+    return prefix + teacher.number.to_bytes(4) + compute_teacher_hash(teacher)
 
 
-def get_signed_clips_content(cluster_id: bytes, number: int, clips: bytes) -> bytes:
-    return b"maskvote shared clips 1" + cluster_id + number.to_bytes(4) + hashlib.sha256(clips).digest()
+def get_signed_clips_content(cluster_id: bytes, number: int, clips: bytes, model_id: bytes = b"") -> bytes:
+    prefix = build_signature_prefix("shared clips", cluster_id, model_id)
+    return prefix + number.to_bytes(4) + hashlib.sha256(clips).digest()
 
 
 def is_teacher_certified(anchor: TrustAnchor, certified: CertifiedTeacher, key_set: KeySet) -> bool:
     try:
         content = get_signed_teacher_content(anchor.cluster_id, certified.teacher)
-    except (struct.error, OverflowError):
+    except (struct.error, OverflowError, ValueError):
         return False
     return is_content_certified(anchor, content, certified.certificate, key_set)
 
 
-def are_clips_signed(anchor: TrustAnchor, shared: SharedClips, key_set: KeySet) -> bool:
+def are_clips_signed(
+    anchor: TrustAnchor, shared: SharedClips, key_set: KeySet, model_id: bytes = b""
+) -> bool:
     if not (0 <= shared.signer < CLOUD_NODE_COUNT and 0 <= shared.number < 2**32):
         return False
-    content = get_signed_clips_content(anchor.cluster_id, shared.number, shared.clips)
+    content = get_signed_clips_content(anchor.cluster_id, shared.number, shared.clips, model_id)
     public_key = key_set.public_keys[shared.signer]
     return is_key_set_valid(anchor, key_set) and is_signature_valid(public_key, shared.signature, content)
 
@@ -135,7 +140,11 @@ def encode_teacher(
 
 @lru_cache(maxsize=4)  # The sensors of one simulator process share the result.
 def decode_teacher(
-    data: bytes, settings: TrainingSettings, bases: tuple[bytes, bytes], key_set: KeySet
+    data: bytes,
+    settings: TrainingSettings,
+    bases: tuple[bytes, bytes],
+    key_set: KeySet,
+    model_id: bytes = b"",
 ) -> CertifiedTeacher:
     reader = PayloadReader(data)
     certificate, flags = read_certificate(reader, key_set, HELD_BASE_FLAG)
@@ -144,7 +153,7 @@ def decode_teacher(
     levels = model_codec.decode_version_levels(
         settings, reader.read_rest(), bases[bool(flags & HELD_BASE_FLAG)]
     )
-    return CertifiedTeacher(Teacher(number, Publication(levels, step, threshold)), certificate)
+    return CertifiedTeacher(Teacher(number, Publication(levels, step, threshold), model_id), certificate)
 
 
 def encode_shared_clips(shared: SharedClips) -> bytes:

@@ -1,6 +1,7 @@
 """Certified versions, releases and key sets as sections of a fetch reply. No decoder checks a signature.
 
 Hashes are not sent: the sensor computes them to check the signatures. Decoders raise ValueError.
+Nor is the model ID: a decoder is given that of its `settings`, so another model's signature fails.
 Levels are coded against one of two `bases`: the levels of version 0, which every sensor is enrolled with, or
 those of its held version. A gateway may lack either. A release can also be coded against the held release.
 """
@@ -56,7 +57,11 @@ def encode_version(
 
 @lru_cache(maxsize=64)  # The sensors of one simulator process share the result.
 def decode_version(
-    data: bytes, settings: TrainingSettings, bases: tuple[bytes, bytes], key_set: KeySet
+    data: bytes,
+    settings: TrainingSettings,
+    bases: tuple[bytes, bytes],
+    key_set: KeySet,
+    model_id: bytes = b"",
 ) -> CertifiedVersion:
     reader = PayloadReader(data)
     certificate, flags = read_certificate(reader, key_set, HELD_BASE_FLAG | _TRAINING_FLAG)
@@ -74,6 +79,7 @@ def decode_version(
         bool(flags & _TRAINING_FLAG),
         sleep_field // 2,
         bool(sleep_field % 2),
+        model_id,
     )
     return CertifiedVersion(version, certificate, key_set)
 
@@ -135,6 +141,7 @@ def decode_release(
     bases: tuple[bytes, bytes],
     key_set: KeySet,
     release_base: bytes | None = None,
+    model_id: bytes = b"",
 ) -> CertifiedRelease:
     """`release_base` has the levels of the held release. Version 0 stands in for a missing one."""
     reader = PayloadReader(data)
@@ -146,7 +153,7 @@ def decode_release(
     publication = Publication(
         model_codec.decode_release_levels(settings, reader.read_rest(), base), step, threshold
     )
-    return CertifiedRelease(Release(number, publication, novelty), certificate, key_set)
+    return CertifiedRelease(Release(number, publication, novelty, model_id), certificate, key_set)
 
 
 def encode_certificate(certificate: Certificate, flags: int) -> bytes:

@@ -35,7 +35,9 @@ class HeldModels:
     def get_scoring_model(self) -> Release | None:
         """Return the release, or version 0 if the sensor has never held one."""
         if self.release is None and not self._min_release:
-            return Release(0, self._enrollment.genesis.publication)
+            return Release(
+                0, self._enrollment.genesis.publication, model_id=self._enrollment.genesis.model_id
+            )
         return self.release
 
     def set_minimum_numbers(self, version_number: int, release_number: int) -> None:
@@ -65,12 +67,13 @@ class HeldModels:
 
     def _verify_and_store(self, sections: dict[Section, bytes]) -> str | None:
         settings, key_set = self._enrollment.parameters.settings, self.key_set
+        model_id = self._enrollment.genesis.model_id
         if Section.KEY_SET in sections:
             key_set = updates.decode_key_set(sections[Section.KEY_SET])
             if key_set.generation < self.key_set.generation:
                 return "old_version"
         if (data := sections.get(Section.VERSION)) is not None:
-            certified = updates.decode_version(data, settings, self._get_bases(), key_set)
+            certified = updates.decode_version(data, settings, self._get_bases(), key_set, model_id)
             number = certified.version.number
             if number < max(self.base.number + 1, self.version.number, self._min_version):
                 return "old_version"
@@ -83,7 +86,9 @@ class HeldModels:
             self._save_version()
         if (data := sections.get(Section.RELEASE)) is not None:
             release_base = None if self.release is None else self.release.publication.levels
-            offered = updates.decode_release(data, settings, self._get_bases(), key_set, release_base)
+            offered = updates.decode_release(
+                data, settings, self._get_bases(), key_set, release_base, model_id
+            )
             number, held_number = offered.release.number, 0 if self.release is None else self.release.number
             if number < max(self.verified_release_number + 1, held_number, self._min_release):
                 return "old_version"

@@ -70,11 +70,14 @@ class ReviewInputs:
 
     def _verify_and_store(self, sections: dict[Section, bytes]) -> str | None:
         enrollment, row, key_set = self._enrollment, self._row, self._models.key_set
+        model_id = enrollment.genesis.model_id
         if Section.KEY_SET in sections:
             key_set = decode_key_set(sections[Section.KEY_SET])
         if (data := sections.get(Section.TEACHER)) is not None:
             bases = enrollment.genesis.publication.levels, self._models.base.publication.levels
-            certified = messages.decode_teacher(data, enrollment.parameters.settings, bases, key_set)
+            certified = messages.decode_teacher(
+                data, enrollment.parameters.settings, bases, key_set, model_id
+            )
             if not messages.is_teacher_certified(enrollment.anchor, certified, key_set):
                 return "certificate"
             row.teacher = teacher = certified.teacher
@@ -85,7 +88,7 @@ class ReviewInputs:
             self.save_rows()
         if (data := sections.get(Section.SHARED_CLIPS)) is not None:
             shared = messages.decode_shared_clips(data)
-            if not messages.are_clips_signed(enrollment.anchor, shared, key_set):
+            if not messages.are_clips_signed(enrollment.anchor, shared, key_set, model_id):
                 return "certificate"
             if row.shared_clips is None or shared.number > row.shared_clips.number:
                 row.shared_clips = shared

@@ -93,8 +93,8 @@ class Certifier:
         state, number = self._state, self._state.shared_clips_number
 
         def sign_group(clips: bytes) -> SharedClips:
-            signature = self._signing_key.sign(get_signed_clips_content(self._cluster_id, number, clips))
-            return SharedClips(number, clips, self._index, signature)
+            content = get_signed_clips_content(self._cluster_id, number, clips, state.version.model_id)
+            return SharedClips(number, clips, self._index, self._signing_key.sign(content))
 
         return state.compute_cached(
             "signed_clip_groups",

@@ -52,7 +52,8 @@ def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: floa
     number, releases = job.version_number, state.releases
     version_parts: Mapping[str, object] = {}
     source = job.compute_source(state.parameters.settings)
-    candidate = Candidate(Release(number, result.publication, result.novelty), source, result.gate)
+    release = Release(number, result.publication, result.novelty, state.version.model_id)
+    candidate = Candidate(release, source, result.gate)
     note, unapproved = "" if job.is_forced else result.note, releases.unapproved
     if not note and (state.control.requires_approval or result.approval_reason) and not job.is_forced:
         note, unapproved = ": ".join(filter(None, (APPROVAL_NOTE, result.approval_reason))), candidate

@@ -358,13 +358,16 @@ def encode_parts(parts: Mapping[str, object]) -> dict[str, bytes]:
     return {name: encode_part(part) for name, part in parts.items()}
 
 
-def _build_version(number: int, learning: LearningState, fleet: Fleet, deadline_s: float) -> Version:
+def _build_version(
+    number: int, learning: LearningState, fleet: Fleet, deadline_s: float, model_id: bytes
+) -> Version:
     return Version(
         number,
         fleet.epoch,
         max(0, math.ceil(deadline_s)),
         learning.publication,
         not learning.is_finished,
+        model_id=model_id,
     )
 
 
@@ -643,7 +646,7 @@ def build_version_change(
         parts["next_parameters"] = fitted
     if (parameters := fitted) != state.parameters:
         parts["parameters"] = parameters
-    if (review := review.adopt_teacher(learning, number)) != state.review:
+    if (review := review.adopt_teacher(learning, number, parameters.signed_model_id)) != state.review:
         parts[REVIEW_PART] = review
     parts["learning"] = learning
     if fleet != state.fleet:
@@ -699,7 +702,7 @@ def build_version_change(
     deadline_s = round(
         start_s + (period_s if learning.is_finished else open_round.get_duration_s(period_s)), 3
     )
-    version = _build_version(number, learning, fleet, deadline_s)
+    version = _build_version(number, learning, fleet, deadline_s, parameters.signed_model_id)
     version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
     if is_shortened or (closes_round and _is_release_due(state, learning)):
         # The gate may withhold this version, so a rollback before it must still be released.
@@ -723,7 +726,8 @@ def build_genesis_content(
     )
     planner = create_planner(parameters.settings, parameters.radio, fleet, topology.districts)
     open_round = _plan_first_round(planner, parameters.round_period_s)
-    version = _build_version(0, learning, fleet, now_s + open_round.get_duration_s(parameters.round_period_s))
+    deadline_s = now_s + open_round.get_duration_s(parameters.round_period_s)
+    version = _build_version(0, learning, fleet, deadline_s, parameters.signed_model_id)
     version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
     parts = {
         FORMATS_PART: PART_FORMATS,
@@ -746,5 +750,5 @@ def build_genesis_content(
         "release_jobs": [],
     }
     if learning.optimizer.teacher is not None:
-        parts[REVIEW_PART] = ReviewState().adopt_teacher(learning, 0)
+        parts[REVIEW_PART] = ReviewState().adopt_teacher(learning, 0, version.model_id)
     return encode_record(EntryRecord(now_s, 0, version)), encode_parts(parts), version

@@ -10,6 +10,6 @@ def get_detecting_release(state: ClusterState) -> Release:
     def read_initial_version() -> Release:
         record = state.get_record(0)
         assert record is not None and record.version is not None
-        return Release(0, record.version.publication)
+        return Release(0, record.version.publication, model_id=record.version.model_id)
 
     return state.release or state.compute_cached("initial_version", [], read_initial_version)

@@ -48,12 +48,12 @@ class ReviewState(msgspec.Struct, frozen=True):
     local_label_share: float | None = None
     start_step: int = 0
 
-    def adopt_teacher(self, learning: LearningState, version_number: int) -> "ReviewState":
+    def adopt_teacher(self, learning: LearningState, version_number: int, model_id: bytes) -> "ReviewState":
         """An unchanged teacher keeps its number, so that no sensor downloads it again."""
         publication = None if learning.is_finished else learning.optimizer.teacher
         if self.teacher is not None and self.teacher.publication == publication:
             return self
-        return replace(self, teacher=publication and Teacher(version_number, publication))
+        return replace(self, teacher=publication and Teacher(version_number, publication, model_id))
 
 
 class FittedRounds(NamedTuple):
