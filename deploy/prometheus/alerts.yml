@@ -83,11 +83,6 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "A gateway lacks its sensors' keys. `maskvote status` names it."}
-      - alert: MaskvoteFleetSecretOnCloudNode
-        expr: maskvote_holds_fleet_secret == 1 and maskvote_gateways_without_keys == 0
-        for: 1h
-        labels: {severity: ticket}
-        annotations: {summary: "Delete fleet.secret from {{ $labels.instance }}, and restart it."}
       - alert: MaskvoteLeakAlarm
         # The count is a label, so that a further leak opens another alert while the first still fires.
         expr: count_values("leak_count", max(maskvote_new_leaks) > 0)

@@ -12,7 +12,6 @@ tests:
       - {series: 'maskvote_rejected_total{instance="a",reason="api_forbidden"}', values: 0x70 1x130}
       - {series: 'maskvote_rejected_total{instance="a",reason="incompatible_release"}', values: 0+1x90 90x110}
       - {series: 'maskvote_gateways_without_keys{instance="a"}', values: 1x90 0x110}
-      - {series: 'maskvote_holds_fleet_secret{instance="a"}', values: 1x200}
       - {series: 'maskvote_new_leaks{instance="a"}', values: 0x78 2x20 0x100}
       - {series: 'maskvote_new_leaks{instance="b"}', values: 0x200}
     promql_expr_test:
@@ -27,8 +26,7 @@ tests:
           - {labels: '{alertname="MaskvoteSensorKeysMissing"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 190m
-        exp_samples:
-          - {labels: '{alertname="MaskvoteFleetSecretOnCloudNode"}', value: 1}
+        exp_samples: []
   - interval: 1m
     input_series:
       - {series: 'maskvote_new_leaks{instance="a"}', values: 1x80 2x80}

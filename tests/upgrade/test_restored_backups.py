@@ -16,7 +16,6 @@ import pytest
 from maskvote.api import load_model
 from maskvote.cloud.api.backup import BACKUP_FORMAT
 from maskvote.cloud.commands.restore import build_restore_command
-from maskvote.cloud.key_migration import COPY_FILE_NAME
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.release_state import ReleaseJob, Releases
 from maskvote.consensus.backup import decode_snapshot
@@ -30,7 +29,7 @@ from tests.cli.test_disk_loss import lose_all_disks
 from tests.provisioning.running_cluster import wait_until
 from tests.upgrade.create_backups import ARCHIVE_FILE, FIXTURE_FILE
 from tests.upgrade.create_fixture import SENSOR_COLUMNS
-from tests.upgrade.test_cluster import ACTIVE_SENSOR_COUNT, cluster, wait_for_secret_deletion  # noqa: F401
+from tests.upgrade.test_cluster import ACTIVE_SENSOR_COUNT, cluster  # noqa: F401
 
 SEEDS = range(*map(int, os.environ.get("MASKVOTE_RESTORE_SEEDS", "0:1").split(":")))
 
@@ -96,9 +95,7 @@ def test_backup_of_an_earlier_release_gets_its_sensor_keys_through_replaced_clou
 ):
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
-    wait_for_secret_deletion(cluster)
-    for copy_file in cluster.directory.glob(f"nodes/*/{COPY_FILE_NAME}"):  # A new bundle lacks it.
-        copy_file.unlink()
+    cluster.finalize_upgrade()
     lose_cloud_disks(cluster)
     arguments = ("restore", fixture_directory / "cluster.backup", "--after-disk-loss")
     wait_until(lambda: cluster.client.get_status().reason.startswith("the witnesses name"), "the gateways")
@@ -109,9 +106,7 @@ def test_backup_of_an_earlier_release_gets_its_sensor_keys_through_replaced_clou
 def test_gateway_that_was_down_during_the_restore_gets_its_sensor_keys(cluster, fixture_directory):
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
-    wait_for_secret_deletion(cluster)
-    for copy_file in cluster.directory.glob(f"nodes/*/{COPY_FILE_NAME}"):
-        copy_file.unlink()
+    cluster.finalize_upgrade()
     cluster.kill_nodes("gateway-0")
     lose_cloud_disks(cluster)
     wait_until(lambda: cluster.client.get_status().reason.startswith("the witnesses name"), "the gateways")

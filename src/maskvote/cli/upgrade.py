@@ -1,9 +1,12 @@
 """`maskvote upgrade status` and `upgrade finalize`."""
 
+import sys
+from pathlib import Path
 from typing import TYPE_CHECKING
 
-from maskvote.cli.operator_options import ChangeSession, Session
+from maskvote.cli.operator_options import AuthorityOption, ChangeSession, Session
 from maskvote.cli.output import print_json, print_structs
+from maskvote.errors import InputError
 
 if TYPE_CHECKING:
     from maskvote.cloud.api.upgrade import UpgradeStatus
@@ -33,10 +36,27 @@ def run_status_command(session: Session) -> None:
         )
 
 
-def run_finalize_command(session: ChangeSession) -> None:
+def _seal_missing_keys(session: Session, authority_directory: Path | None) -> None:
+    """The log of a cluster that began before 0.4.0 lacks keys, which only the authority can derive."""
+    from maskvote.provisioning.pair_keys import upload_missing_keys
+
+    if not session.client.get_json("pair-keys", {"limit": 1}):
+        return
+    try:
+        authority = session.load_authority(authority_directory)
+    except InputError as error:
+        if authority_directory is not None:
+            raise
+        print(f"The log lacks sensor keys; repeat the command with the authority: {error}", file=sys.stderr)
+    else:
+        upload_missing_keys(authority, session.client)
+
+
+def run_finalize_command(session: ChangeSession, authority: AuthorityOption = None) -> None:
     """Switch the new release's formats on. No node can return to the old release afterwards."""
     from maskvote.cloud.state.commands import FinalizeUpgrade
 
+    _seal_missing_keys(session, authority)
     status = _fetch_status(session)
     if not status.is_finalized:
         command = FinalizeUpgrade(status.highest_cluster_version)

@@ -4,7 +4,6 @@ import gc
 import sys
 
 from maskvote.cloud.api.server import start_api
-from maskvote.cloud.key_migration import KeyMigration
 from maskvote.cloud.node import CloudNode
 from maskvote.protocol.config import CloudConfig
 from maskvote.runtime.credentials import load_credentials, read_file
@@ -23,7 +22,7 @@ def run_cloud(config: CloudConfig, hooks: ShellHooks = ShellHooks()) -> None:  #
     genesis = read_file(config.genesis_file)
 
     async def start_services(node: CloudNode) -> object:
-        KeyMigration(node, config.fleet_secret_file).start()
+        node.holds_fleet_secret = config.fleet_secret_file.exists()
         return await start_api(node, config)
 
     run_node(

@@ -53,7 +53,7 @@ class GatewayConfig(NodeConfig, frozen=True, kw_only=True):
 class CloudConfig(NodeConfig, frozen=True, kw_only=True):
     api_bind_address: Address
     genesis_file: Path = Path("genesis.bin")
-    # Only bundles of release 0.1.0 have this file. It is deleted once their pair keys are sealed.
+    # Only bundles of release 0.1.0 have this file. No node reads it, and `status` asks for its deletion.
     fleet_secret_file: Path = Path("fleet.secret")
     election_timeout_s: Duration = 0.75
     hedge_delay_s: Duration = 0.25

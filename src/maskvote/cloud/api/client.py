@@ -34,7 +34,6 @@ REPLY_PIECE_SIZE_BYTES = 2**20
 MIN_STATUS_ANSWERS = 2
 # After this many passes over the nodes that reach only followers, a change asks one of them to take over.
 TAKEOVER_PASS_COUNT = 2
-HEADERS = {"User-Agent": "maskvote"}
 LOOKUP_PATH = "/v1/sensor-lookup"  # a read, although its method is POST
 
 ViewT = TypeVar("ViewT")
@@ -251,7 +250,7 @@ class ApiClient:
                 )
             error_type, self.node_identities[address] = UnavailableError, identity
             connection.sock.settimeout(max(timeout_s, request.min_reply_timeout_s))
-            connection.request(request.method, f"{request.path}?{query}", request.body, HEADERS)
+            connection.request(request.method, f"{request.path}?{query}", request.body)
             response = connection.getresponse()
             if request.read_reply is not None and response.status == http.HTTPStatus.OK:
                 request.read_headers(response.headers)

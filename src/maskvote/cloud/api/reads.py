@@ -34,7 +34,7 @@ from maskvote.cloud.state.pair_keys import (
     get_required_keys,
     list_missing_keys,
 )
-from maskvote.cloud.state.report_keys import get_report_key_table, list_missing_report_keys
+from maskvote.cloud.state.report_keys import list_missing_report_keys
 from maskvote.cloud.state.revocation_list import get_inherited_revocations
 from maskvote.cloud.state.trusted_clips import list_exposed_fingerprints
 from maskvote.errors import InputError
@@ -173,16 +173,7 @@ class Reader:
         gateway = parse_integer(request, "gateway", 0, 0, MAX_GATEWAY_COUNT)
         return Page(get_required_keys(self._state)[gateway : gateway + 1])
 
-    async def get_registry(self, request: web.Request) -> Registry:
-        """Every use of the authority starts here, so this is where an outdated command line is refused.
-
-        One before 0.4.0 derives wrong keys, which no node can detect. It and 0.4.0 send no User-Agent.
-        """
-        if "User-Agent" not in request.headers and get_report_key_table(self._state).is_upgraded:
-            raise InputError(
-                "this cluster was upgraded, and an earlier `maskvote` could issue wrong keys for it; upgrade "
-                "maskvote on this machine, and repeat the command (other clients must send a User-Agent)"
-            )
+    async def get_registry(self, _: web.Request) -> Registry:
         budget = get_operations(self._state).radio_budget
         topology = add_session_keys(self._state, self._node.get_peer_identity)
         first_named_index = get_inherited_revocations(self._state).first_named_index
@@ -231,7 +222,6 @@ class Reader:
     def get_gauges(self) -> dict[str, float]:
         """The last round's figures may be one scrape old, so that no scrape waits for them."""
         gauges = build_gauges(build_status(self._node)) | self.field.get_gauges()
-        gauges["holds_fleet_secret"] = self._node.holds_fleet_secret
         if self._node.log.is_caught_up:
             gauges["gateways_without_keys"] = len(self._node.list_keyless_gateways())
             self._refresh_overview_data()
