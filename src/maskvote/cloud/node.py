@@ -467,6 +467,7 @@ class CloudNode:
         if not self._has_log_changed:
             return
         self._has_log_changed = False
+        is_new_version = self.host.versions.activate_version(self.state.cluster_version)
         indexes = self.log.list_indexes()
         for index in indexes[bisect.bisect(indexes, self._announced_index) :]:
             if (record := self.log.get_intact_record(index)) is not None:
@@ -480,7 +481,6 @@ class CloudNode:
             self.host.record_event("leader_ready", index=self.index)
         self._was_leader = self.log.is_leader
         self._pauses.handle_log_change()
-        is_new_version = self.host.versions.activate_version(self.state.cluster_version)
         if is_new_version or self._applied_topology != (
             self.log.get_part_hash("topology"),
             self.log.is_started,

@@ -26,6 +26,7 @@ def list_spoken_versions(highest_version: int) -> list[int]:
 
 
 class ReleaseNotice(msgspec.Struct, frozen=True, array_like=True, tag=127):
-    """The first message to a cloud node, in a session from FIRST_ROLLING_VERSION on. It is only displayed."""
+    """The first message to a cloud node, in a session from FIRST_ROLLING_VERSION on."""
 
     release: Annotated[str, msgspec.Meta(pattern=r"\A[0-9A-Za-z.!+-]{1,40}\Z")]
+    highest_version: Annotated[int, msgspec.Meta(ge=0, lt=2**16)]

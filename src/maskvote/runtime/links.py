@@ -133,7 +133,7 @@ class Session(asyncio.Protocol):
             self.links.host.partial_read_peers.add(self.peer)
         for message in messages:
             if self.peer is not None and isinstance(message, ReleaseNotice):
-                self.links.host.versions.record_release(self.peer, message.release)
+                self.links.host.versions.record_notice(self.peer, message)
             elif self.peer is not None:
                 self.links.deliver_message(self, self.peer, message)
         if self.peer is not None and (self._reader.has_partial_frame or not data):
@@ -307,7 +307,7 @@ class Links:
         self._sessions[identity.name] = session
         versions = self.host.versions
         if session.role == "cloud" and versions.get_session_version(identity.name) >= FIRST_ROLLING_VERSION:
-            session.write_frame(encode_frame(ReleaseNotice(versions.release)))
+            session.write_frame(encode_frame(ReleaseNotice(versions.release, versions.highest_version)))
         self.node.handle_connect(identity)
 
     def close_session(self, session: Session) -> None:

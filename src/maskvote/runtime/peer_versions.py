@@ -9,6 +9,7 @@ from maskvote.protocol.cluster_versions import (
     FIRST_ROLLING_VERSION,
     UNRECORDED_CLUSTER_VERSION,
     UNRECORDED_RELEASE,
+    ReleaseNotice,
     list_spoken_versions,
 )
 from maskvote.runtime.clock import Clock
@@ -16,6 +17,10 @@ from maskvote.runtime.clock import Clock
 RELEASE = version("maskvote")
 # A refused gateway redials within 5 minutes, so a longer silence means that it has stopped.
 REFUSAL_EXPIRY_S = 600.0
+
+
+class LaterClusterVersionError(StorageError):
+    """The log's cluster version is above this release's."""
 
 
 @dataclass(frozen=True)
@@ -37,13 +42,13 @@ class PeerVersions:
         self._clock = clock
         self.release, self.highest_version, self.active_version = RELEASE, CLUSTER_VERSION, 0
         self._session_versions: dict[str, int] = {}  # of each peer's latest session
-        self._releases: dict[str, str] = {}
+        self._notices: dict[str, ReleaseNotice] = {}
         self._refusals: dict[str, Refusal] = {}
 
     def activate_version(self, cluster_version: int) -> bool:
-        """Return whether the version has changed. Raise StorageError if this release does not speak it."""
+        """Return whether the version has changed. Raise an error if this release does not speak it."""
         if cluster_version > self.highest_version:
-            raise StorageError(
+            raise LaterClusterVersionError(
                 f"the cluster version is {cluster_version}, and this release of maskvote speaks at most "
                 f"{self.highest_version}; a finalized upgrade cannot be undone, so install the later release"
             )
@@ -62,7 +67,14 @@ class PeerVersions:
         """Return the release of the peer's latest session or refusal, if it is known."""
         refusal = self._refusals.get(peer)
         version = refusal.cluster_version if refusal else self._session_versions.get(peer)
-        return UNRECORDED_RELEASE if version == UNRECORDED_CLUSTER_VERSION else self._releases.get(peer)
+        if version == UNRECORDED_CLUSTER_VERSION:
+            return UNRECORDED_RELEASE
+        return self._notices[peer].release if peer in self._notices else None
+
+    def get_highest_version(self, peer: str) -> int:
+        """Return what the peer's release speaks, by its own word, which a gateway may falsify."""
+        notice = self._notices.get(peer)
+        return self.get_session_version(peer) if notice is None else notice.highest_version
 
     def is_incompatible(self, peer: str) -> bool:
         refusal = self._refusals.get(peer)
@@ -70,7 +82,7 @@ class PeerVersions:
 
     def admit_session(self, peer: str, cluster_version: int | None, is_between_clouds: bool) -> bool:
         """Record the negotiated version of an authorized peer, and return whether the session may open."""
-        self._releases.pop(peer, None)
+        self._notices.pop(peer, None)
         min_version = max(
             min(list_spoken_versions(self.highest_version)),
             self.active_version,
@@ -83,5 +95,5 @@ class PeerVersions:
         self._session_versions[peer] = cluster_version
         return True
 
-    def record_release(self, peer: str, release: str) -> None:
-        self._releases[peer] = release
+    def record_notice(self, peer: str, notice: ReleaseNotice) -> None:
+        self._notices[peer] = notice

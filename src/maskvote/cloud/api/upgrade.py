@@ -28,7 +28,7 @@ class UpgradeRow(msgspec.Struct, frozen=True):
 
 
 class UpgradeStatus(msgspec.Struct, frozen=True):
-    """The view of `node`, whose release speaks up to `highest_cluster_version`.
+    """The view of `node`. The latest release on a connected cloud node speaks `highest_cluster_version`.
 
     `cluster_version` is the active one. The upgrade is finalized if the two are equal.
     """
@@ -42,22 +42,19 @@ class UpgradeStatus(msgspec.Struct, frozen=True):
 
 def describe_upgrade(node: CloudNode) -> UpgradeStatus:
     versions, own_name = node.host.versions, get_cloud_name(node.index)
-    names = [
-        *map(get_cloud_name, range(CLOUD_NODE_COUNT)),
-        *map(get_gateway_name, node.state.topology.list_enrolled_gateways()),
-    ]
+    clouds = list(map(get_cloud_name, range(CLOUD_NODE_COUNT)))
+    names = [*clouds, *map(get_gateway_name, node.state.topology.list_enrolled_gateways())]
+    connected = {name for name in names if name == own_name or node.get_peer_identity(name)}
+    highest_version = max(map(versions.get_highest_version, connected.intersection(clouds)))
 
     def describe_node(name: str) -> UpgradeRow:
-        if name == own_name:
-            return UpgradeRow(name, "upgraded", versions.release)
         state: UpgradeState = "incompatible" if versions.is_incompatible(name) else "absent"
-        if node.get_peer_identity(name) is not None:
-            state = "old" if versions.get_session_version(name) < versions.highest_version else "upgraded"
-        return UpgradeRow(name, state, versions.get_release(name))
+        if name in connected:
+            state = "old" if versions.get_highest_version(name) < highest_version else "upgraded"
+        return UpgradeRow(name, state, versions.release if name == own_name else versions.get_release(name))
 
     active_version, rows = node.state.cluster_version, list(map(describe_node, names))
-    is_finalized = active_version == versions.highest_version
-    return UpgradeStatus(own_name, active_version, versions.highest_version, is_finalized, rows)
+    return UpgradeStatus(own_name, active_version, highest_version, active_version == highest_version, rows)
 
 
 async def get_upgrade(node: CloudNode, _: web.Request) -> UpgradeStatus:

@@ -11,6 +11,7 @@ slow or cut links between cloud nodes only after a commit, and it must converge.
 CPU seconds. `test_idle_schedules.py` runs the same faults after training has ended. `--duty-cycle` limits the
 gateways, floods them with hellos, and checks P13 at each transmission. `--broadcast` broadcasts each round's
 release among injected frames. `--stages` stages each round's release, and ends each stage at random.
+`--upgrades` installs a next release on random nodes, removes it again, and finalizes it at any time.
 
 - Process: kill, power loss, pause, reboot loop, slow worker.
 - Disk: roll-back, wipe, full disk and damaged rows on any role; a log that is compacted to 2 or 5 entries.

@@ -22,9 +22,10 @@ def run_simulation(
     broadcast: Annotated[bool, typer.Option("--broadcast", help="Broadcast each round's release.")] = False,
     stages: Annotated[bool, typer.Option("--stages", help="Release each round in stages.")] = False,
     dispatch: Annotated[bool, typer.Option("--dispatch", help="Handle alarms during the faults.")] = False,
+    upgrades: Annotated[bool, typer.Option("--upgrades", help="Install and remove a next release.")] = False,
 ) -> None:
     """Run seeded fault schedules; exit with status 1 if any breaks a promise or does not converge."""
-    modes = review, duty_cycle, broadcast, stages, dispatch
+    modes = review, duty_cycle, broadcast, stages, dispatch, upgrades
     if count == 1:
         print(dict(run_schedule(seed, print, None, *modes)))
         return

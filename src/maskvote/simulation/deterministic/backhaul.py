@@ -175,7 +175,7 @@ class SimulatedTransport:
 
     def __init__(self, backhaul: Backhaul, machine: Machine[Any]) -> None:
         self._backhaul, self._scheduler, self._machine = backhaul, backhaul.scheduler, machine
-        self.name, self.process = machine.name, machine.process
+        self.name, self.process, self.highest_version = machine.name, machine.process, machine.highest_version
         self.identity = create_identity(machine.name, machine.generation)
         self.role: Role = "cloud" if machine.name.startswith("cloud") else "gateway"
         self.sessions: dict[str, Endpoint] = {}
@@ -216,6 +216,11 @@ class SimulatedTransport:
     def disconnect(self, peer: str) -> None:
         if (endpoint := self.sessions.get(peer)) is not None:
             self._scheduler.call_later(0, partial(self.close, endpoint), self.process)
+
+    def list_sessions_below(self, cluster_version: int) -> dict[str, Endpoint]:
+        """Return the open sessions to peers whose release does not speak `cluster_version`."""
+        sessions = self.sessions.items()
+        return {peer: end for peer, end in sessions if end.remote.transport.highest_version < cluster_version}
 
     def receive(self, endpoint: Endpoint, item: object) -> None:
         if item is Signal.OPEN:
@@ -287,9 +292,13 @@ class SimulatedTransport:
         return bool(self._machine.node.is_authorized(identity))
 
     def _open(self, endpoint: Endpoint) -> None:
-        identity = endpoint.remote.transport.identity
-        if not self._is_authorized(identity):
+        remote, versions = endpoint.remote.transport, self._machine.host.versions
+        identity, cluster_version = remote.identity, min(self.highest_version, remote.highest_version)
+        if not self._is_authorized(identity) or not versions.admit_session(
+            identity.name, cluster_version, self.role == remote.role == "cloud"
+        ):
             self.close(endpoint)
+            self._schedule_dial(identity.name)
             return
         if (previous := self.sessions.get(identity.name)) is not None:
             self.close(previous)

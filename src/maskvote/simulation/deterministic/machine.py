@@ -3,7 +3,9 @@
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
+from maskvote.protocol.cluster_versions import CLUSTER_VERSION
 from maskvote.runtime.host import Host, InlineWorker, Transport
+from maskvote.runtime.peer_versions import LaterClusterVersionError
 from maskvote.simulation.deterministic.disk import SimulatedDisk, Tables
 from maskvote.simulation.deterministic.scheduler import Process, Scheduler, SimulatedClock
 
@@ -18,7 +20,8 @@ class Machine(Generic[NodeT]):
     """`node` is the running state machine, or None while the machine is down.
 
     `create_node(host)` constructs and starts it. `on_event(name, kind, fields)` gets the node's events, and
-    this machine's own: booted, crashed, disk_restored, disk_damaged.
+    this machine's own: booted, start_refused, crashed, disk_restored, disk_damaged.
+    `highest_version` is the cluster version of the installed release, and applies from the next boot.
     """
 
     def __init__(
@@ -33,6 +36,7 @@ class Machine(Generic[NodeT]):
         self._create_node, self._create_transport, self._on_event = create_node, create_transport, on_event
         self.disk = SimulatedDisk()
         self.generation, self.worker_delay_s = 0, 0.0
+        self.highest_version = CLUSTER_VERSION
         self.clock_rate, self.clock_offset_s = 1.0, 0.0
         self._wall_clock: SimulatedClock | None = None
         self.node: NodeT | None = None
@@ -63,7 +67,14 @@ class Machine(Generic[NodeT]):
         )
         self.host.worker = InlineWorker(clock, self.worker_delay_s)
         self.host.scrub_interval_s = SCRUB_INTERVAL_S
-        self.node = self._create_node(self.host)
+        self.host.versions.highest_version = self.highest_version
+        try:
+            self.node = self._create_node(self.host)
+        except LaterClusterVersionError:
+            process.is_alive = False
+            self.disk.drop_unsynced_writes()
+            self._record_event("start_refused", {})
+            return
         self._record_event("booted", {})
         self.on_state_change(False)
 

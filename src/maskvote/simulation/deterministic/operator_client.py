@@ -13,12 +13,15 @@ from maskvote.cloud.commands.apply import (
 )
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.reports.backup_pages import extend_pages_hash
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.command_index import find_command_index
 from maskvote.cloud.state.commands import Command, CommandRequest, DispatchCommand, RevokeGateways
+from maskvote.cloud.state.migration import CLUSTER_VERSION_PART
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.incarnations import Incarnation, IncarnationRequiredError
+from maskvote.protocol.keys import get_cloud_name
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.checker import require
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
@@ -123,16 +126,24 @@ class OperatorClient:
             on_done(error)
             return
         now_s = node.host.schedule_clock.get_time_s()
-        node.submit_change(
-            partial(
-                build_command_change,
-                anchor=ANCHOR,
-                operator=FIRST_OPERATOR,
-                request=request,
-                now_s=now_s,
-                prepared=prepared,
-            ),
-            on_done,
+
+        def build_change(state: ClusterState) -> Change:
+            node.check_command(request.command)
+            change = build_command_change(state, ANCHOR, FIRST_OPERATOR, request, now_s, prepared=prepared)
+            if isinstance(cluster_version := change.parts.get(CLUSTER_VERSION_PART), int):
+                self._check_finalization(node, cluster_version)
+            return change
+
+        node.submit_change(build_change, on_done)
+
+    def _check_finalization(self, node: CloudNode, cluster_version: int) -> None:
+        transport = self._cluster.backhaul.transports[get_cloud_name(node.index)]
+        names = [
+            name for name in transport.list_sessions_below(cluster_version) if node.get_peer_identity(name)
+        ]
+        require(
+            transport.highest_version >= cluster_version and not names,
+            lambda: f"upgrade: {transport.name} finalizes without the release, or with the old nodes {names}",
         )
 
     def _request_recovery(

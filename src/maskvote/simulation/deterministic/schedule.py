@@ -26,6 +26,7 @@ from maskvote.simulation.deterministic.machine import Machine
 from maskvote.simulation.deterministic.operator_actions import EXTRA_SENSOR_COUNT, OperatorActions
 from maskvote.simulation.deterministic.reads import Reader
 from maskvote.simulation.deterministic.stages import StageActivity
+from maskvote.simulation.deterministic.upgrades import UpgradeActivity
 
 GATEWAY_COUNTS = (3, 4, 4, 5, 6)
 ROUND_PERIOD_S = 2.0
@@ -49,6 +50,7 @@ def run_schedule(
     has_broadcasts: bool = False,
     has_stages: bool = False,
     has_dispatch: bool = False,
+    has_upgrades: bool = False,
 ) -> Counter[str]:
     """Return counts of what the schedule covered. Raise ViolationError, or whatever a node raises."""
     logger, handler = logging.getLogger("maskvote"), _FailureHandler(logging.ERROR)
@@ -63,6 +65,7 @@ def run_schedule(
             has_broadcasts,
             has_stages,
             has_dispatch,
+            has_upgrades,
         ).run_phases()
     finally:
         logger.removeHandler(handler)
@@ -89,6 +92,7 @@ class Schedule:
     With `has_broadcasts`, every round has a release, which the gateways broadcast among injected frames.
     With `has_stages`, every round has a release, which goes to half of the sensors first.
     With `has_dispatch`, two sensors hear a leak from the start, and a dispatcher handles their alarms.
+    With `has_upgrades`, nodes go up to a next release and back, and an operator tries to finalize it.
     """
 
     def __init__(
@@ -101,6 +105,7 @@ class Schedule:
         has_broadcasts: bool = False,
         has_stages: bool = False,
         has_dispatch: bool = False,
+        has_upgrades: bool = False,
     ) -> None:
         self._has_stages, self._has_dispatch = has_stages, has_dispatch
         self._gateway_count = count = GATEWAY_COUNTS[seed % len(GATEWAY_COUNTS)]
@@ -128,6 +133,7 @@ class Schedule:
         self._disasters = Disasters(cluster, self._injector, self._reader)
         self._field = FieldActivity(cluster, self._actions.operator)
         self._dispatch = DispatchActivity(cluster)
+        self._upgrades = UpgradeActivity(cluster) if has_upgrades else None
         self._event_counts: Counter[str] = Counter()
         self._lost_disks: set[str] = set()  # the cloud nodes whose copy of the reports has yet to start
         cluster.event_sinks.append(self._record_event)
@@ -149,9 +155,13 @@ class Schedule:
         if self._has_dispatch:
             self._field.start_leaks()
             self._dispatch.schedule_actions(FAULT_PHASE_S)
+        if self._upgrades is not None:
+            self._upgrades.start()
         self._schedule_faults()
         cluster.scheduler.run_for(FAULT_PHASE_S)
         self._record_event("cluster", "HEALED", {})
+        if self._upgrades is not None:
+            self._upgrades.end_upgrade()
         self._injector.heal_faults()
         # Its commit also settles every abandoned command.
         self._actions.operator.submit_command(commands.Resume())
@@ -255,6 +265,8 @@ class Schedule:
             + self._disasters.operator.counts
             + self._dispatch.operator.counts
         )
+        if self._upgrades is not None:
+            counts += self._upgrades.operator.counts
         counts.update(
             {
                 kind: self._event_counts[kind]
