@@ -114,6 +114,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Copying votes to the standby, or having sensors resend them](standby-copy-or-resend.md)
 - [Faults at the gateway that the first checks missed](gateway-faults.md)
 - [Damaged rows, partial outputs and upgrades](stored-data.md)
+- [A cluster version in the log](cluster-version.md)
 
 ## Backhaul and scale
 
