@@ -1,9 +1,11 @@
 """Trains a fleet, lets it idle for one to two longest sleeps, runs `retrain`, and reports both schedules.
 
-    python -m benchmarks.second_schedule SCENARIO_FILE OUTPUT_DIRECTORY --seed 4001
+    python -m benchmarks.second_schedule SCENARIO_FILE OUTPUT_DIRECTORY --seed 4001 [--rollback] [--load-test]
 
 The second schedule counts from the command. Stages are off, so its release goes to the whole fleet at once.
 A deployed cluster first compares a later release on samples of the fleet. Those nights are not counted.
+With --rollback, the fleet then idles again, and `rollback` returns it to the first release: that is row 3.
+The month has the second schedule.
 """
 
 import argparse
@@ -37,7 +39,8 @@ def format_schedules(summary: dict) -> str:
     for index, schedule in enumerate(summary["schedules"]):
         rounds, is_new = (
             list_schedule_rounds(summary, index),
-            (schedule["release_number"] or 0) > schedule["start_version"],
+            (schedule["release_number"] or 0)
+            >= schedule["start_version"] + bool(list_schedule_rounds(summary, index)),
         )
         rows.append(
             [
@@ -71,6 +74,7 @@ def format_schedules(summary: dict) -> str:
     lines += [f"- Not released: {summary['release_note']}."] * bool(summary["release_note"])
     lines += [f"- Approved at once: {summary['approval_reason']}."] * bool(summary["approval_reason"])
     lines += [f"- {STAGES_NOTE}"] * (len(rows) > 1)
+    lines.append(f"- Radio seconds per month: {format_number(summary.get('radio_seconds_per_month'))}.")
     lines.append(f"- Violations: {'; '.join(summary['violations']) or 'none'}.")
     return "\n".join([format_table([*titles, "Accuracy", "Recall at 1%"], rows), "", *lines])
 
@@ -80,12 +84,17 @@ def run_benchmark() -> None:
     parser.add_argument("scenario_file", type=Path)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int)
+    parser.add_argument("--rollback", action="store_true")
+    parser.add_argument("--load-test", action="store_true", help="run `load-test` in place of `simulate`")
     arguments = parser.parse_args()
     summary = run_scenario(
         arguments.scenario_file,
         seed=arguments.seed,
         output_directory=arguments.output_directory,
+        is_load_test=arguments.load_test,
         schedule_count=2,
+        has_rollback=arguments.rollback,
+        has_month=True,
     ).summary
     print(f"\n{format_schedules(summary)}")
     sys.exit(bool(summary["violations"]))

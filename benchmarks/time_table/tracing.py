@@ -23,7 +23,6 @@ from maskvote.sensor.link import RadioLink
 from maskvote.simulation import execution, summary
 from maskvote.simulation.radio.transceiver import Transceiver
 from maskvote.simulation.round_driver import RoundDriver
-from maskvote.simulation.sensors import messages
 from maskvote.simulation.sensors.sensor import SimulatedSensor
 from maskvote.simulation.sensors.worker import SensorWorker
 
@@ -88,7 +87,7 @@ class Tracer:
     def install_wrappers(self) -> None:
         _wrap_call(Transceiver, "_transmit_frames", self._record_frames)
         _wrap_call(RadioLink, "run_operation", self._record_request)
-        _wrap_call(SimulatedSensor, "has_flag", self._record_miss)
+        _wrap_call(SimulatedSensor, "is_awake", self._record_miss)
         _wrap_call(SensorWorker, "run_step", self._record_step)
         _wrap_call(summary, "build_summary", self._record_fleet)
         for owner, name, phase in WALL_PHASES:
@@ -141,10 +140,10 @@ class Tracer:
             self._rows["requests"].append((*row, isinstance(result, FetchReply | VoteStatus), *sizes_bytes))
         return result
 
-    def _record_miss(self, function, sensor, flag):
-        if not (is_set := function(sensor, flag)) and flag == messages.CAN_WAKE:
+    def _record_miss(self, function, sensor):
+        if not (is_awake := function(sensor)):
             self._rows["misses"].append((sensor.index, sensor.clock.get_time_s()))
-        return is_set
+        return is_awake
 
     async def _record_step(self, function, worker, command):
         start_s, start_cpu_s = time.monotonic(), time.process_time()

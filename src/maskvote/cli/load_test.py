@@ -19,7 +19,12 @@ def run_load_test_command(
     from maskvote.simulation.run import run_scenario
 
     result = run_scenario(
-        scenario, seed=seed, output_directory=output_directory, started_s=started_s, is_load_test=True
+        scenario,
+        seed=seed,
+        output_directory=output_directory,
+        started_s=started_s,
+        is_load_test=True,
+        has_month=True,
     )
     if result.summary["violations"]:
         raise typer.Exit(VIOLATION_EXIT_STATUS)

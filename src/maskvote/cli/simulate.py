@@ -47,6 +47,7 @@ def run_simulate_command(
         seed=seed,
         output_directory=output_directory,
         started_s=started_s,
+        has_month=True,
     )
     if result.summary["violations"]:
         raise typer.Exit(VIOLATION_EXIT_STATUS)

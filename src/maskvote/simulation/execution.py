@@ -40,6 +40,7 @@ from maskvote.simulation.progress import ProgressDisplay
 from maskvote.simulation.round_driver import RoundDriver
 from maskvote.simulation.run_plan import RunPlan
 from maskvote.simulation.scenario import MAX_SENSOR_COUNT, Scenario
+from maskvote.simulation.schedules import RunSteps
 from maskvote.simulation.scoring import format_scores, score_test_clips
 from maskvote.simulation.sensor_driver import SensorDriver
 from maskvote.simulation.sensors.pool import SensorPool, assign_districts
@@ -61,7 +62,7 @@ def run_plan_on_cluster(
     is_load_test: bool,
     source: str,
     started_s: float,
-    schedule_count: int,
+    steps: RunSteps,
 ) -> tuple[Path, dict[str, Any]]:
     """Return the output directory and the summary. `get_plan` is called once the fork server exists."""
     sizes, shared_state = scenario.get_district_sizes(), create_shared_state()
@@ -74,9 +75,7 @@ def run_plan_on_cluster(
             display.print_message(note)
         with open_run_directory(output_directory, "load-test" if is_load_test else "simulate") as directory:
             _write_scenario(directory.scenario_file, plan.scenario)
-            session = uvloop.run(
-                _run_cluster(plan, directory, fork_server, shared_state, display, schedule_count)
-            )
+            session = uvloop.run(_run_cluster(plan, directory, fork_server, shared_state, display, steps))
             display.print_message("Checking the recorded history")
             summary = summaries.build_summary(plan, check_history(directory.history), session.measurements)
             summary |= {
@@ -139,7 +138,7 @@ async def _run_cluster(
     fork_server: ForkServer,
     shared_state: SharedState,
     display: ProgressDisplay,
-    schedule_count: int,
+    steps: RunSteps,
 ) -> _Session:
     scenario, attacker_count = plan.scenario, plan.availability.adversary.is_attacker.sum()
     display.print_message(
@@ -155,6 +154,7 @@ async def _run_cluster(
             radio.bits_per_second,
             radio.seconds_per_hour,
             radio.gateway_duty_cycle,
+            tuple(np.flatnonzero(plan.availability.is_slow).tolist()),
         )
     )
     cluster = LocalCluster(plan, directory, fork_server, shared_state)
@@ -168,8 +168,8 @@ async def _run_cluster(
         await cluster.start()
         sensors.start()
         monitor = AccuracyMonitor(plan, cluster, fork_server, directory.logs, display.print_round)
-        with display.show_bar(schedule_count * plan.parameters.settings.round_count):
-            stall_reason = await _run_rounds(cluster, driver, monitor, schedule_count)
+        with display.show_bar(steps.schedule_count * plan.parameters.settings.round_count):
+            stall_reason = await _run_rounds(cluster, driver, monitor, steps)
             monitor.finish()
         if stall_reason is None:
             history.append_record(RunFinished(time.time(), cluster.observed.version.number))
@@ -182,13 +182,16 @@ async def _run_cluster(
         suspects = await asyncio.to_thread(
             _fetch_all_suspects, cluster.provisioned.operator_config_file, overview
         )
+        sensor_counters, idle_month_s = sensors.counters, None  # The month is no part of the other figures.
+        if steps.has_month and stall_reason is None:
+            idle_month_s = await sensor_driver.measure_idle_month_s()
     finally:
         faults.cancel_timers()
         sensors.stop()
         await cluster.stop()
         history.append_record(HistoryClosed(time.time(), measure_file_sizes(directory.history)))
         history.close()
-    if stall_reason is not None and (refusal_count := sensors.counters["over_budget"]):
+    if stall_reason is not None and (refusal_count := sensor_counters["over_budget"]):
         stall_reason += (
             f"; sensors withheld {refusal_count:,} requests to stay within "
             f"radio.seconds_per_hour = {radio.seconds_per_hour:g}"
@@ -220,7 +223,7 @@ async def _run_cluster(
         {role: [result for node in nodes for result in node.exits] for role, nodes in roles.items()}
         | {"sensor": sensors.exits},
         {role: sum((counters[node] for node in nodes), Counter()) for role, nodes in roles.items()}
-        | {"sensor": sensors.counters},
+        | {"sensor": sensor_counters},
         [summaries.count_backhaul_bytes(counters[node]) for node in cluster.gateways],
         monitor.accuracies,
         model,
@@ -228,23 +231,27 @@ async def _run_cluster(
         suspects,
         sensor_driver.schedules,
         [score_test_clips(plan, earlier_model) for earlier_model in earlier_models],
+        idle_month_s,
     )
     return _Session(measurements, overview, stall_reason)
 
 
 async def _run_rounds(
-    cluster: LocalCluster, driver: RoundDriver, monitor: AccuracyMonitor, schedule_count: int
+    cluster: LocalCluster, driver: RoundDriver, monitor: AccuracyMonitor, steps: RunSteps
 ) -> str | None:
     """Return why the run stalled, or None."""
     try:
         await driver.wait_for_start()
         await driver.import_labels()
-        for schedule_index in range(schedule_count):
+        for schedule_index in range(steps.schedule_count):
             if schedule_index:
                 await driver.start_next_schedule()
             await driver.run_rounds(monitor.submit_new_versions)
             await driver.heal_cluster()
             await driver.wait_for_release()
+            await driver.roll_out_release(can_advance_time=True)
+        if steps.has_rollback:
+            await driver.start_rollback()
             await driver.roll_out_release(can_advance_time=True)
     except StalledError as error:
         if not cluster.has_crashed:

@@ -110,6 +110,8 @@ class ProgressDisplay:
             "{radio_seconds_mean:.1f} s on average, {radio_seconds_max:.1f} s at most, "
             "{radio_seconds_worst_hour:.1f} s in the worst hour"
         ).format_map(summary)
+        if (month_s := summary["radio_seconds_per_month"]) is not None:
+            lines["Radio per month"] = f"{month_s:.1f} s on average, with nightly reports and this schedule"
         lines["Busiest channel"] = f"{summary['channel_occupancy_max']:.0%} occupied in its worst period"
         lines["Busiest gateway"] = f"transmits for {summary['gateway_duty_cycle_max']:.1%} of its worst hour"
         if (duration_s := summary["training_duration_s"]) is not None:

@@ -11,7 +11,7 @@ import numpy as np
 
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.rounds.releaser import APPROVAL_NOTE
-from maskvote.cloud.state.commands import ApproveRelease, Retrain
+from maskvote.cloud.state.commands import ApproveRelease, Retrain, RollBack
 from maskvote.errors import StalledError
 from maskvote.simulation.availability import draw_online_sensors
 from maskvote.simulation.cluster.faults import FaultInjector
@@ -200,18 +200,42 @@ class RoundDriver:
             await self._wait_at_most(lambda: not observed.count_uncommitted_outcomes(), CATCH_UP_TIMEOUT_S)
 
     async def start_next_schedule(self) -> None:
-        """Let the fleet idle for one to two longest sleeps, and then commit `retrain` as an operator does."""
+        observed = self._observed
+        await self._run_later_command(Retrain())
+        await self._wait_until(
+            lambda: observed.version.is_training and not observed.lagging_gateways,
+            "the live gateways wait for the next schedule",
+        )
+        self._sensors.schedules.append(ScheduleRun(observed.version.number, self._cluster.time_s))
+
+    async def start_rollback(self) -> None:
+        """Return to the first schedule's release, or else to version 0. It counts as a schedule."""
+        observed, schedules, last_number = (
+            self._observed,
+            self._sensors.schedules,
+            self._observed.version.number,
+        )
+        release = schedules[0].release if len(schedules) > 1 else None
+        await self._run_later_command(RollBack(release.number if release else 0))
+        await self._wait_until(
+            lambda: bool(observed.release and observed.release.number > last_number),
+            "the rollback waits for its release",
+            RELEASE_TIMEOUT_S,
+        )
+        await self._wait_until(
+            lambda: observed.have_gateways_got_release() and not observed.lagging_gateways,
+            "the live gateways wait for the rollback",
+        )
+        schedules.append(ScheduleRun(observed.version.number, self._cluster.time_s, is_rollback=True))
+
+    async def _run_later_command(self, command: Retrain | RollBack) -> None:
+        """Let the fleet idle for one to two longest sleeps, and then commit `command` as an operator does."""
         cluster, observed, schedules = self._cluster, self._observed, self._sensors.schedules
         cluster.advance_time(schedules[-1].end_s)
         phase = np.random.default_rng([self._plan.scenario.seed, _IDLE_STREAM, len(schedules)]).random()
         await self._sensors.run_idle_periods((1 + phase) * observed.version.max_sleep_s)
         client = ApiClient(cluster.provisioned.operator_config_file, cluster.timeouts.stall_timeout_s)
-        await asyncio.to_thread(client.run_command, Retrain())
-        await self._wait_until(
-            lambda: observed.version.is_training and not observed.lagging_gateways,
-            "the live gateways wait for the next schedule",
-        )
-        schedules.append(ScheduleRun(observed.version.number, cluster.time_s))
+        await asyncio.to_thread(client.run_command, command)
 
     async def _start_rollout_faults(self) -> None:
         """A rollout takes little wall-clock time, so it waits for the timed faults and for an election."""
@@ -234,7 +258,8 @@ class RoundDriver:
 
     async def _collect_votes(self, round_number: int, attempt: int, deadline_s: float) -> None:
         if attempt == 0:
-            is_online = draw_online_sensors(self._plan.availability, round_number)
+            period_s = self._plan.parameters.round_period_s
+            is_online = draw_online_sensors(self._plan.availability, round_number, 0, period_s)
             voter_counts = np.bincount(
                 self._adversary.sensor_districts[is_online], minlength=len(self._cluster.gateways)
             )

@@ -37,12 +37,14 @@ def run_scenario(
     is_quiet: bool = False,
     started_s: float | None = None,
     schedule_count: int = 1,
+    has_rollback: bool = False,
+    has_month: bool = False,
 ) -> RunResult:
     """Run `scenario_file` (None: the built-in scenario). Broken promises are in the summary's `violations`.
 
     `started_s` is the time.monotonic() from which `wall_seconds` counts. Raise InputError for bad input.
     Raise StalledError, after writing the results so far, if progress stops.
-    Each of the `schedule_count` schedules but the first is started by `retrain` on an idle fleet.
+    The last three arguments are those of RunSteps.
     """
     started_s, display = started_s or time.monotonic(), ProgressDisplay(is_quiet)
     scenario, source = read_scenario(scenario_file, seed), str(scenario_file or "built-in scenario")
@@ -65,6 +67,7 @@ def run_scenario(
             )
         # This import takes half a second, during which the clips are being prepared.
         from maskvote.simulation.execution import run_plan_on_cluster
+        from maskvote.simulation.schedules import RunSteps
 
         directory, summary = run_plan_on_cluster(
             scenario,
@@ -74,7 +77,7 @@ def run_scenario(
             is_load_test=is_load_test,
             source=source if scenario_file or manifest is None else manifest,
             started_s=started_s,
-            schedule_count=schedule_count,
+            steps=RunSteps(schedule_count, has_rollback, has_month),
         )
     display.print_summary(summary)
     display.print_message(f"{'Results':<18}{directory}")

@@ -20,6 +20,7 @@ MAX_SEED = 2**63 - 1
 DEFAULT_SENSOR_COUNT = 1000
 DEFAULT_DISTRICT_COUNT = 20
 DEFAULT_ATTACKER_SHARE = 0.1
+SLOW_RATE_DIVISOR = 10  # of the sensors of `radio.slow_share`
 
 Share = Annotated[float, Meta(ge=0, le=1)]
 SensorCount = Annotated[int, Meta(ge=1, le=MAX_SENSOR_COUNT)]
@@ -76,6 +77,7 @@ class AvailabilityTable(Table, frozen=True, kw_only=True):
     miss_rate: Share = 0.4
     district_miss_rates: tuple[Share, ...] | None = None
     material_miss_rates: dict[str, Share] = {}
+    outage_s: Annotated[float, Meta(ge=0.1, le=365 * 86400)] = 190.0
     reporting_share: Share = 1.0
     reboot_rate: Share = 0.0
     late_share: Share = 0.0
@@ -95,6 +97,9 @@ class RadioTable(Table, frozen=True, kw_only=True):
     max_datagram_bytes: Annotated[int, Meta(ge=64, le=65000)] = 1024
     gateway_duty_cycle: Annotated[float, Meta(ge=MIN_DUTY_CYCLE, le=1)] = DEFAULT_DUTY_CYCLE
     broadcast: bool = True
+    slow_share: Share = 0.0
+    reply_delay_s: Annotated[float, Meta(ge=0, le=60)] = 0.0
+    clock_drift_ppm: Annotated[float, Meta(ge=0, le=1000)] = 20.0
 
 
 class BackhaulTable(Table, frozen=True, kw_only=True):

@@ -1,6 +1,7 @@
-"""The figures of each training schedule of a run. Only benchmarks run more than one."""
+"""The figures of each training schedule of a run. Only benchmarks run more than one, or a rollback."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -12,6 +13,15 @@ from maskvote.simulation.history.checker import Verdict
 from maskvote.simulation.run_plan import RunPlan
 
 ROLLOUT_SHARE = 0.99
+
+
+@dataclass(frozen=True)
+class RunSteps:
+    """What a run does, in this order. `retrain` on an idle fleet starts each schedule but the first."""
+
+    schedule_count: int = 1
+    has_rollback: bool = False
+    has_month: bool = False
 
 
 @dataclass
@@ -27,12 +37,18 @@ class ScheduleRun:
     rollout_start_s: float | None = None
     end_s: float = math.inf
     release: Release | None = None
+    is_rollback: bool = False
     finish_times_s: list[float] = field(default_factory=list)
 
     def get_duration_s(self, sensor_count: int, share: float = ROLLOUT_SHARE) -> float | None:
         """Return the simulated time until `share` of all sensors had the release, if they got it."""
         rank, times_s = math.ceil(share * sensor_count) - 1, self.finish_times_s
         return sorted(times_s)[rank] - self.start_s if rank < len(times_s) else None
+
+
+def find_last_training(schedules: Sequence[ScheduleRun]) -> int:
+    """Return the index of the last schedule that is no rollback."""
+    return max(index for index, schedule in enumerate(schedules) if not schedule.is_rollback)
 
 
 def _average_radio_s(plan: RunPlan, verdict: Verdict, start_s: float, end_s: float) -> float:

@@ -3,6 +3,8 @@
 import math
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -11,25 +13,24 @@ from numpy.typing import NDArray
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud.rounds.coordinator import get_early_pass_lead_s
 from maskvote.protocol.cohorts import FIRST_VOTE_PERIODS
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 from maskvote.protocol.votes import append_statistic
 from maskvote.release.threshold import is_statistic_requested
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.statistics import forge_statistics
-from maskvote.simulation.availability import (
-    draw_late_sensors,
-    draw_online_sensors,
-    draw_polling_sensors,
-)
+from maskvote.simulation.availability import draw_late_sensors, draw_online_sensors
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.messages import SetForgery
 from maskvote.simulation.cluster.shared_state import START_TIME_S
 from maskvote.simulation.history.files import HistoryWriter
 from maskvote.simulation.history.records import RolloutEnded
 from maskvote.simulation.history.release_checks import MAX_RELEASE_DELAY_S
+from maskvote.simulation.month import DAY_S, MONTH_S, select_month_sample
 from maskvote.simulation.run_plan import RunPlan
-from maskvote.simulation.schedules import ROLLOUT_SHARE, ScheduleRun
+from maskvote.simulation.schedules import ROLLOUT_SHARE, ScheduleRun, find_last_training
 from maskvote.simulation.sensors import messages
 from maskvote.simulation.sensors.pool import SensorPool, Worker
+from maskvote.training.cohort import MAX_SLEEP_FACTOR
 from maskvote.training.vote import encode_votes
 
 # The rollout is abandoned once no further sensor has got the release for this long.
@@ -69,10 +70,38 @@ class SensorDriver:
         """Run the sensors for `duration_s` while no round is open."""
         cluster, stop_s = self._cluster, self._cluster.time_s + duration_s
         while cluster.time_s < stop_s:
-            is_polling = self._continue_idle_period()
+            self._continue_idle_period()
             end_s = min(stop_s, self.periods[-1].end_s)
-            await self._run_until(end_s, is_polling * messages.CAN_WAKE)
+            await self._run_until(end_s, np.full(len(self._plan.sensor_names), messages.CAN_WAKE))
             cluster.advance_time(end_s)
+
+    async def measure_idle_month_s(self) -> float:
+        """Return a sensor's mean radio time in the rest of the 30 days that begin with the last schedule.
+
+        This ends the run for the sensors. The cloud's clock stands still, since it would otherwise raise an
+        alarm for each sensor that is switched off. A gateway's clock shows each request's time, as always.
+        """
+        availability, last = self._plan.availability, self.periods[-1]
+        schedule = self.schedules[find_last_training(self.schedules)]
+        if (idle_s := MONTH_S - (schedule.end_s - schedule.start_s)) <= 0:
+            return 0.0
+        poll_interval_s = (self._observed.version.max_sleep_s or MAX_SLEEP_S) / MAX_SLEEP_FACTOR
+        sample = select_month_sample(availability, idle_s, poll_interval_s)
+
+        def build_start(worker: Worker) -> messages.StartMonth:
+            is_sampled = np.isin(worker.sensor_indexes, sample.sensor_indexes)
+            return messages.StartMonth(np.flatnonzero(is_sampled).tolist(), last.end_s)
+
+        await self._sensors.run_steps(build_start)
+        flags = messages.CAN_WAKE | (availability.miss_rates == 1) * messages.HAS_NO_OUTAGES
+        day_count, results = math.ceil(sample.duration_s / DAY_S), []
+        for start_s, end_s in pairwise(np.linspace(0, sample.duration_s, day_count + 1) + last.end_s):
+            day = Period(last.round_number, float(start_s), float(end_s))
+            results = (await self._sensors.run_steps(partial(self._build_period, day, flags, False, None)))[
+                -1
+            ]
+        radio_s = {index: sum_s for result in results for index, sum_s in result.month_radio_s.items()}
+        return sample.scale_idle_s(np.array([radio_s[index] for index in sample.sensor_indexes]), idle_s)
 
     async def send_reports(self) -> int:
         """Run the time in which the sensors report, which counts for round 1. Return the report count."""
@@ -103,7 +132,8 @@ class SensorDriver:
         availability, period_s = self._plan.availability, self._plan.parameters.round_period_s
         flags = await self._run_leading_periods(round_number, deadline_s)
         period_index = self._open_period(round_number, max(self._cluster.time_s, deadline_s))
-        flags |= draw_online_sensors(availability, round_number, attempt) * messages.CAN_WAKE
+        is_online = draw_online_sensors(availability, round_number, attempt, period_s)
+        flags |= is_online * (messages.CAN_WAKE | messages.HAS_NO_OUTAGES)
         flags |= draw_late_sensors(self._plan.scenario, len(flags), period_index) * messages.IS_LATE
         if (early_s := deadline_s - get_early_pass_lead_s(period_s)) > self._cluster.time_s:
             await self._run_until(early_s, flags)
@@ -125,13 +155,12 @@ class SensorDriver:
         max_gap_s = min(max(MAX_ROLLOUT_GAP_S, 30 * period_s), MAX_ROLLOUT_GAP_PERIODS * period_s)
         start_s = progress_s = self.schedules[-1].rollout_start_s = cluster.time_s
         while cluster.time_s < progress_s + max_gap_s:
-            is_polling = self._continue_idle_period()
+            self._continue_idle_period()
             # Misses would prolong the last sensors' wait, and add the others' idle polls to the job's cost.
-            is_polling |= (self._plan.availability.miss_rates == 1) | (
-                len(self._finish_times_s) >= ROLLOUT_SHARE * len(is_polling)
-            )
-            end_s = self.periods[-1].end_s
-            results = await self._run_until(end_s, is_polling * messages.CAN_WAKE, target)
+            miss_rates, end_s = self._plan.availability.miss_rates, self.periods[-1].end_s
+            is_exempt = (miss_rates == 1) | (len(self._finish_times_s) >= ROLLOUT_SHARE * len(miss_rates))
+            flags = messages.CAN_WAKE | is_exempt * messages.HAS_NO_OUTAGES
+            results = await self._run_until(end_s, flags, target)
             if not can_advance_time or not any(result.unfinished_count for result in results):
                 break
             if progress_s == start_s and self._finish_times_s:
@@ -148,8 +177,8 @@ class SensorDriver:
         start_s = self._cluster.time_s
         period_count = max(1, int((deadline_s - start_s) / self._plan.parameters.round_period_s))
         for end_s in np.linspace(start_s, deadline_s, period_count + 1)[1:-1].tolist():
-            is_polling = draw_polling_sensors(self._plan.availability, self._open_period(round_number, end_s))
-            await self._run_until(end_s, flags | is_polling * messages.CAN_WAKE)
+            self._open_period(round_number, end_s)
+            await self._run_until(end_s, flags | messages.CAN_WAKE)
             self._cluster.advance_time(end_s)
         return flags
 
@@ -160,14 +189,13 @@ class SensorDriver:
             is_tampered[team.select_active_sensors(round_number)] = True
         return is_tampered
 
-    def _continue_idle_period(self) -> NDArray[np.bool_]:
-        """Open a period without a round, unless one is unfinished. Return bool[N]: who can wake in it."""
+    def _continue_idle_period(self) -> None:
+        """Open a period without a round, unless one is unfinished."""
         time_s = self._cluster.time_s
         is_last = self._idle_period_index == len(self.periods) - 1 - self._first_period_index
         if self._idle_period_index is None or not is_last or time_s >= self.periods[-1].end_s:
             end_s = time_s + self._plan.parameters.round_period_s
             self._idle_period_index = self._open_period(self._observed.version.number + 1, end_s)
-        return draw_polling_sensors(self._plan.availability, self._idle_period_index)
 
     def _open_period(self, round_number: int, end_s: float) -> int:
         """Return the period's index."""
@@ -186,14 +214,7 @@ class SensorDriver:
                 team.lying_districts and team.attack.is_active(round_number) for team in self._adversary.teams
             )
         )
-
-        def build_period(worker: Worker) -> messages.RunPeriod:
-            own_flags = flags[worker.sensor_indexes].astype(np.uint8).tobytes()
-            return messages.RunPeriod(
-                *period, self._plan.parameters.round_period_s, own_flags, is_attacked, target
-            )
-
-        steps = await self._sensors.run_steps(build_period)
+        steps = await self._sensors.run_steps(partial(self._build_period, period, flags, is_attacked, target))
         results = [result for step in steps for result in step]
         self._finish_times_s.extend(time_s for result in results for time_s in result.finish_times_s)
         if is_attacked:
@@ -202,6 +223,19 @@ class SensorDriver:
                 lambda worker: messages.SubmitVotes(payloads[worker], False)
             )
         return steps[-1]
+
+    def _build_period(
+        self,
+        period: Period,
+        flags: NDArray[np.int_],
+        is_observed: bool,
+        target: messages.RolloutTarget | None,
+        worker: Worker,
+    ) -> messages.RunPeriod:
+        own_flags = flags[worker.sensor_indexes].astype(np.uint8).tobytes()
+        return messages.RunPeriod(
+            *period, self._plan.parameters.round_period_s, own_flags, is_observed, target
+        )
 
     async def _craft_attack(self, round_number: int, results: list[messages.StepResult]) -> dict[int, bytes]:
         """Return the attackers' payloads, given all honest votes, and send the lying gateways' forgeries."""

@@ -18,6 +18,8 @@
   counts districts.
 - `radio_seconds_mean`, `_max`, `_worst_hour`: per honest sensor, over the whole run: until the last sensor
   holds the release and has polled. `schedules` also has the mean at the end of `training_duration_s`.
+- `radio_seconds_per_month`: per honest sensor, in 30 days: the last schedule's mean, and the remaining days
+  of a sample of the fleet, with nightly reports (month.py); null after a stall.
 - `listening_seconds_mean`, `rollout_seconds_mean`: parts of that mean.
 - `channel_occupancy_max`: the busiest channel's airtime in any period, rollout included. Collisions can take
   it above 1.
@@ -64,7 +66,7 @@ from maskvote.simulation.history.records import FaultChanged, ReportRequested
 from maskvote.simulation.radio_use import RadioUse, measure_radio_use
 from maskvote.simulation.round_driver import RoundTiming
 from maskvote.simulation.run_plan import RunPlan
-from maskvote.simulation.schedules import ScheduleRun, summarize_schedule
+from maskvote.simulation.schedules import ScheduleRun, find_last_training, summarize_schedule
 from maskvote.simulation.scoring import ACCURACY_KEYS, ScoredClips, summarize_scores
 from maskvote.simulation.sensor_driver import Period
 
@@ -89,6 +91,7 @@ class Measurements:
     suspects: Suspects | None
     schedules: Sequence[ScheduleRun]
     earlier_scored_clips: Sequence[ScoredClips | None]  # of each schedule but the last
+    idle_month_s: float | None  # a sensor's radio time in the rest of the last schedule's month
 
 
 def _summarize_model(plan: RunPlan, measurements: Measurements) -> dict[str, Any]:
@@ -280,6 +283,8 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
         max(1, len(rounds)),
         min((record.time_s for _, record in verdict.history.iterate_records(FaultChanged)), default=0.0),
     )
+    schedules, idle_month_s = _list_schedules(plan, verdict, measurements), measurements.idle_month_s
+    schedule_s = schedules[find_last_training(measurements.schedules)]["radio_seconds_mean"]
     return {
         "format": SUMMARY_FORMAT,
         "seed": plan.scenario.seed,
@@ -295,6 +300,7 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
         "radio_seconds_mean": float(airtime.total[is_honest].sum() / max(1, is_honest.sum())),
         "radio_seconds_max": float(airtime.total[is_honest].max(initial=0)),
         "radio_seconds_worst_hour": float(airtime.worst_hour[is_honest].max(initial=0)),
+        "radio_seconds_per_month": None if idle_month_s is None else round(schedule_s + idle_month_s, 6),
         "channel_occupancy_max": float(radio.occupancies.max()),
         "gateway_duty_cycle_max": min(1.0, verdict.max_duty_cycle),
         "listening_seconds_mean": float(radio.cumulative_listening_s[-1]),
@@ -340,7 +346,7 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
             for name, statement in PROMISES.items()
         ],
         "violations": [str(violation) for violation in verdict.violations],
-        "schedules": _list_schedules(plan, verdict, measurements),
+        "schedules": schedules,
         "rounds": rounds,
     }
 

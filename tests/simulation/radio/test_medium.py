@@ -11,8 +11,11 @@ import numpy as np
 import pytest
 
 from maskvote.simulation.cluster.shared_state import RadioState, SharedState
+from maskvote.simulation.history.radio_checks import measure_duty_cycles
+from maskvote.simulation.history.records import TRANSMISSION_ROW
+from maskvote.simulation.radio.broadcast_receiver import BroadcastReceiver
 from maskvote.simulation.radio.channel import Channel
-from maskvote.simulation.radio.event_queue import SensorClock
+from maskvote.simulation.radio.event_queue import DriftingClock, EventQueue, SensorClock
 from maskvote.simulation.radio.impairments import draw_impairment
 from maskvote.simulation.radio.medium import Medium, RadioEnvironment
 from maskvote.simulation.radio.relay import GatewayRelay
@@ -46,6 +49,7 @@ def send_requests(
     primary=0,
     last_arrival_s=0.0,
     channel_load=0.5,
+    rate_divisor=1,
     **radio,
 ):
     """Let sensor i send REQUEST to gateway 0 once, at times_s[i]."""
@@ -65,7 +69,7 @@ def send_requests(
         )
         for index, time_s in enumerate(times_s):
             clock = SensorClock((lane := medium.get_lane(0, index)).queue)
-            transceiver = Transceiver(index, lane, clock)
+            transceiver = Transceiver(index, lane, clock, rate_divisor)
             transceiver.receiver = SimpleNamespace(
                 handle_datagram=lambda *_, index=index: receivers.append(index)
             )
@@ -161,3 +165,40 @@ def test_impairments_have_the_scenarios_rates():
     draws = np.array([draw_impairment(radio, 1, *divmod(number, 100)) for number in range(10_000)])
     assert draws[:, 0].mean() == pytest.approx(0.3, abs=0.015)
     assert draws[draws[:, 0] == 0, 1:].mean(axis=0) == pytest.approx([1.2, 0.1], abs=0.015)
+
+
+def test_a_sensor_listens_during_the_reply_delay():
+    result = send_requests([5.0], reply_delay_s=0.05)
+    assert [row[1] for row in result.rows["datagrams"]] == pytest.approx([5.0, 5.155])
+    assert sum(row[2] for row in result.rows["listening"]) == pytest.approx(0.057)
+
+
+def test_a_slow_sensor_occupies_the_channel_and_its_gateway_ten_times_as_long():
+    result = send_requests([5.0], rate_divisor=10)
+    assert result.arrival_times_s == pytest.approx([6.0])
+    transmissions = np.array(result.rows["transmissions"], TRANSMISSION_ROW)
+    assert measure_duty_cycles(transmissions, 20000) == pytest.approx([1 / 3600])
+    assert send_requests([5.0, 5.9], rate_divisor=10).receivers == []
+
+
+def test_a_drifting_clock_shows_the_delay_of_its_own_timer():
+    queue, readings_s = EventQueue(1000.0), []
+    clock = DriftingClock(SensorClock(queue), 1 + 50e-6)
+    clock.call_later(40000, lambda: readings_s.append(clock.get_time_s()))
+    queue.run_next_event()
+    assert (queue.now_s, *readings_s) == pytest.approx((41002, 41000), abs=1e-6)
+
+
+@pytest.mark.parametrize(("loss_rate", "expected"), [(0.0, [False, True, False]), (1.0, [False] * 3)])
+def test_a_carrier_sample_is_metered_and_detects_only_the_gateway(loss_rate, expected):
+    rows, results = defaultdict(list), []
+    environment = RadioEnvironment(RadioTable(loss_rate=loss_rate), 1, SharedState(), None, rows, Counter())
+    medium = Medium(environment, {0: (0, 1)})
+    medium.get_channel(0, 0).add_window([(2.0, 1.0, b"")])
+    medium.get_channel(0, 0).add_transmission(3.0, 1.0, is_downlink=False)
+    clock = SensorClock((lane := medium.get_lane(0, 0)).queue)
+    for time_s in (1.5, 2.5, 3.5):
+        clock.call_at(time_s, partial(BroadcastReceiver(0, lane, clock).sample_carrier, 0, results.append))
+    asyncio.run(medium.run_events(0, 10, False))
+    assert results == expected
+    assert rows["listening"] == [(0, time_s, 0.002) for time_s in (1.5, 2.5, 3.5)]

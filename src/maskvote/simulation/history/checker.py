@@ -77,7 +77,7 @@ def check_history(directory: Path, clock_skew_s: float = 0.0) -> Verdict:
         raise InputError(f"{directory}: no file has the run_started record, which gives the radio budget")
     rounds = list_committed_rounds(history)
     votes, vote_violations = check_votes(history, rounds)
-    airtime = measure_airtime(history, run.bits_per_second, run.sensor_count)
+    airtime = measure_airtime(history, run.bits_per_second, run.sensor_count, run.slow_sensors)
     duty_cycles = measure_duty_cycles(history.tables["transmissions"], run.bits_per_second)
     arithmetics = {
         record.arithmetic for _, record in history.iterate_records(DiskContents) if record.arithmetic

@@ -1,6 +1,6 @@
 """P6 and P13 from the independent meter, and the uniqueness of the sensors' nonces."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from maskvote.simulation.history.loading import History, Rows, Violation
 from maskvote.simulation.history.records import HEADER_SIZE_BYTES, RunStarted
+from maskvote.simulation.scenario import SLOW_RATE_DIVISOR
 
 WINDOW_LENGTH_S = 3600
 
@@ -21,10 +22,20 @@ class Airtime:
     worst_hour: NDArray[np.float64]
 
 
-def measure_airtime(history: History, bits_per_second: float, sensor_count: int) -> Airtime:
+def compute_airtimes_s(
+    datagrams: Rows, bits_per_second: float, slow_sensors: Sequence[int]
+) -> NDArray[np.float64]:
+    airtimes_s = 8 * (datagrams["size_bytes"] + np.int64(HEADER_SIZE_BYTES)) / bits_per_second
+    airtimes_s[np.isin(datagrams["sensor"], slow_sensors)] *= SLOW_RATE_DIVISOR
+    return np.asarray(airtimes_s)
+
+
+def measure_airtime(
+    history: History, bits_per_second: float, sensor_count: int, slow_sensors: Sequence[int] = ()
+) -> Airtime:
     """A window includes both of its ends."""
     datagrams, listening = history.tables["datagrams"], history.tables["listening"]
-    by_datagram = 8 * (datagrams["size_bytes"] + np.int64(HEADER_SIZE_BYTES)) / bits_per_second
+    by_datagram = compute_airtimes_s(datagrams, bits_per_second, slow_sensors)
     sensors = np.concatenate([datagrams["sensor"], listening["sensor"]]).astype(np.int64)
     seconds = np.concatenate([by_datagram, listening["duration_s"]])
     times_s, ranks = np.unique(

@@ -15,6 +15,7 @@ HASH_PREFIX_TYPE = "<u8"  # The first 8 bytes of a version's hash.
 
 # Frequent events are rows of these types. A `payload_crc` is the CRC-32 of a vote's payload.
 DATAGRAM_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("size_bytes", "<u2"), ("gateway", "<u2")])
+# A reply to a slow sensor has SLOW_RATE_DIVISOR consecutive rows, each with the airtime of the full rate.
 TRANSMISSION_ROW = np.dtype([("gateway", "<u2"), ("time_s", "<f8"), ("size_bytes", "<u2")])
 LISTENING_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("duration_s", "<f4")])
 VERSION_ROW = np.dtype([("sensor", "<u4"), ("version", "<u4"), ("hash_prefix", HASH_PREFIX_TYPE)])
@@ -64,6 +65,7 @@ class RunStarted(Record, frozen=True, tag="run_started"):
     bits_per_second: Annotated[float, msgspec.Meta(gt=0)]
     seconds_per_hour: float
     gateway_duty_cycle: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    slow_sensors: tuple[Annotated[int, msgspec.Meta(ge=0, lt=MAX_SENSOR_COUNT)], ...] = ()
 
 
 class FaultChanged(Record, frozen=True, tag="fault_changed"):

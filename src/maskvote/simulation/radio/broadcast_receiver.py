@@ -50,6 +50,27 @@ class BroadcastReceiver:
         else:
             self._await_frame(self._start_s)
 
+    def sample_carrier(self, gateway_index: int, on_result: Callable[[bool], None]) -> None:
+        """Listen for a carrier check's time. A fade hides the gateway, as it would destroy a frame."""
+        medium, start_s = self._lane.medium, self._clock.get_time_s()
+        if (channel := medium.get_channel(gateway_index, self._lane.channel_index)) is None:
+            self._clock.suspend(partial(self.sample_carrier, gateway_index, on_result))
+            medium.suspended_clocks.append(self._clock)
+            return
+        duration_s = CARRIER_SENSE_BITS / medium.environment.radio.bits_per_second
+        medium.environment.rows["listening"].append((self._sensor_index, start_s, duration_s))
+        self._clock.call_later(duration_s, partial(self._end_sample, channel, start_s, on_result))
+
+    def _end_sample(self, channel: Channel, start_s: float, on_result: Callable[[bool], None]) -> None:
+        middle_s = (start_s + self._clock.get_time_s()) / 2
+        on_result(channel.is_gateway_sending(middle_s) and not self._draw_loss(start_s))
+
+    def _draw_loss(self, time_s: float) -> bool:
+        medium, elapsed_s = self._lane.medium, abs(time_s - self._last_frame_s)
+        self._was_lost = draw_burst_loss(medium.environment.radio, medium.rng, self._was_lost, elapsed_s)
+        self._last_frame_s = time_s
+        return self._was_lost
+
     def stop_listening(self) -> None:
         if self._channel is None:
             return
@@ -71,11 +92,8 @@ class BroadcastReceiver:
 
     def _receive_frame(self, frame: BroadcastFrame) -> None:
         assert self._channel is not None
-        medium, start_s = self._lane.medium, frame.transmission.start_s
-        radio, elapsed_s = medium.environment.radio, start_s - self._last_frame_s
-        self._was_lost = draw_burst_loss(radio, medium.rng, self._was_lost, elapsed_s)
-        self._last_frame_s = start_s
-        is_received = not self._was_lost and not self._channel.has_collided(frame.transmission)
+        radio, start_s = self._lane.medium.environment.radio, frame.transmission.start_s
+        is_received = not self._draw_loss(start_s) and not self._channel.has_collided(frame.transmission)
         self._await_frame(math.nextafter(start_s, math.inf))
         if is_received and len(frame.data) <= radio.max_datagram_bytes:
             self._on_frame(frame.data)

@@ -46,22 +46,22 @@ class EventQueue:
 
 
 class SensorClock:
-    """One sensor's Clock. Its timers last `timer_rate` times their delay, as with an inexact crystal.
+    """The true time of one sensor's events.
 
     A suspended sensor's time stands still while the others go on, so its own clock stays monotonic.
     """
 
-    __slots__ = ("_queue", "_timer_rate", "backlog")
+    __slots__ = ("_queue", "backlog")
 
-    def __init__(self, queue: EventQueue, timer_rate: float = 1.0) -> None:
-        self._queue, self._timer_rate = queue, timer_rate
+    def __init__(self, queue: EventQueue) -> None:
+        self._queue = queue
         self.backlog: list[tuple[float, Event]] | None = None
 
     def get_time_s(self) -> float:
         return self._queue.now_s
 
     def call_later(self, delay_s: float, callback: Callback) -> Event:
-        return self.call_at(self._queue.now_s + delay_s * self._timer_rate, callback)
+        return self.call_at(self._queue.now_s + delay_s, callback)
 
     def call_at(self, time_s: float, callback: Callback) -> Event:
         self._queue.add_event(time_s, event := Event(self, callback))
@@ -75,3 +75,18 @@ class SensorClock:
         backlog, self.backlog = self.backlog or [], None
         for time_s, event in backlog:
             self._queue.add_event(time_s, event)
+
+
+class DriftingClock:
+    """A sensor's crystal, whose second lasts `second_s`. It shows the true time at its creation."""
+
+    __slots__ = ("_clock", "_origin_s", "_second_s")
+
+    def __init__(self, clock: SensorClock, second_s: float) -> None:
+        self._clock, self._origin_s, self._second_s = clock, clock.get_time_s(), second_s
+
+    def get_time_s(self) -> float:
+        return self._origin_s + (self._clock.get_time_s() - self._origin_s) / self._second_s
+
+    def call_later(self, delay_s: float, callback: Callback) -> Event:
+        return self._clock.call_later(delay_s * self._second_s, callback)

@@ -43,18 +43,24 @@ class Transceiver:
         "_late_reply",
         "_late_request",
         "_leading_datagrams",
+        "_rate_divisor",
         "_sensor_index",
         "receiver",
     )
     receiver: Receiver
 
-    def __init__(self, sensor_index: int, lane: Lane, clock: SensorClock) -> None:
+    def __init__(self, sensor_index: int, lane: Lane, clock: SensorClock, rate_divisor: int = 1) -> None:
         self._sensor_index, self._lane, self._clock = sensor_index, lane, clock
+        self._rate_divisor = rate_divisor
         self._leading_datagrams: tuple[bytes, ...] = ()
         self._burst: tuple[bytes, ...] = ()  # waiting for the channel
         self._late_request: Request | None = None
         self._late_reply: tuple[int, bytes] | None = None
         self._datagram_count = 0
+
+    @property
+    def bits_per_second(self) -> float:
+        return self._lane.medium.environment.radio.bits_per_second / self._rate_divisor
 
     def send_datagram(self, gateway_index: int, data: bytes) -> None:
         """A burst is sent as a whole, once its last datagram is known. It replaces one that still waits."""
@@ -72,7 +78,9 @@ class Transceiver:
             medium.suspended_clocks.append(self._clock)
         elif not channel.is_gateway_sending(now_s):
             self._burst = ()
-            self._meter_listening(CARRIER_SENSE_BITS + TURNAROUND_BITS)
+            self._meter_listening(
+                CARRIER_SENSE_BITS + TURNAROUND_BITS, medium.environment.radio.reply_delay_s
+            )
             frames = self._transmit_frames(gateway_index, channel, burst, now_s, is_downlink=False)
             finish_uplink = partial(self._finish_uplink, gateway_index, channel, frames)
             self._clock.call_at(frames[-1].transmission.end_s, finish_uplink)
@@ -83,7 +91,7 @@ class Transceiver:
                 return
             medium.environment.counters["channel_backoffs"] += 1
             unit_count = 2 ** min(MIN_BACKOFF_EXPONENT + backoff_count, MAX_BACKOFF_EXPONENT)
-            window_s = unit_count * 8 * BACKOFF_UNIT_BYTES / medium.environment.radio.bits_per_second
+            window_s = unit_count * 8 * BACKOFF_UNIT_BYTES / self.bits_per_second
             retry = partial(self._access_channel, gateway_index, burst, backoff_count + 1)
             self._clock.call_later(medium.rng.random() * window_s, retry)
 
@@ -104,9 +112,11 @@ class Transceiver:
             )
             row = self._sensor_index, start_s, len(data), gateway_index
             environment.rows["datagrams"].extend([row] * impairment.copy_count)
+            duration_s = 8 * (len(data) + HEADER_SIZE_BYTES) / self.bits_per_second
             if is_downlink:  # The network makes the duplicates, not the gateway's transmitter.
-                environment.rows["transmissions"].append((gateway_index, start_s, len(data)))
-            duration_s = 8 * (len(data) + HEADER_SIZE_BYTES) / environment.radio.bits_per_second
+                for part in range(self._rate_divisor):
+                    part_s = start_s + duration_s * part / self._rate_divisor
+                    environment.rows["transmissions"].append((gateway_index, part_s, len(data)))
             transmission = channel.add_transmission(start_s, duration_s * impairment.copy_count, is_downlink)
             frames.append(Frame(data, impairment, transmission))
             start_s = transmission.end_s
@@ -140,9 +150,8 @@ class Transceiver:
         if not replies or state == RadioState.UNREACHABLE:
             self._meter_listening(PREAMBLE_TIMEOUT_BITS)
             return
-        start_s = (
-            self._clock.get_time_s() + TURNAROUND_BITS / self._lane.medium.environment.radio.bits_per_second
-        )
+        delay_s = TURNAROUND_BITS / self.bits_per_second + self._lane.medium.environment.radio.reply_delay_s
+        start_s = self._clock.get_time_s() + delay_s
         frames = self._transmit_frames(gateway_index, channel, replies, start_s, is_downlink=True)
         for frame in frames:
             self._clock.call_at(
@@ -161,7 +170,7 @@ class Transceiver:
             self._late_reply = None
             self.receiver.handle_datagram(*earlier_reply)
 
-    def _meter_listening(self, duration_bits: int) -> None:
+    def _meter_listening(self, duration_bits: int, extra_s: float = 0.0) -> None:
         environment = self._lane.medium.environment
-        duration_s = duration_bits / environment.radio.bits_per_second
+        duration_s = duration_bits / self.bits_per_second + extra_s
         environment.rows["listening"].append((self._sensor_index, self._clock.get_time_s(), duration_s))

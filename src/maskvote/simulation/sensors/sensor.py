@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.protocol.reports import THRESHOLD_BIN, Batch, BatchSource
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Host
 from maskvote.sensor.agent import DoneCallback, SensorAgent, WakeResult
@@ -14,31 +15,37 @@ from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.ledger import Boot
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.simulation.labels import add_labelled_batches
+from maskvote.simulation.month import DAY_S
+from maskvote.simulation.outages import OutageProcess
 from maskvote.simulation.radio.broadcast_receiver import BroadcastReceiver
-from maskvote.simulation.radio.event_queue import SensorClock
+from maskvote.simulation.radio.event_queue import DriftingClock, SensorClock
 from maskvote.simulation.radio.medium import Lane
 from maskvote.simulation.radio.transceiver import Transceiver
+from maskvote.simulation.scenario import SLOW_RATE_DIVISOR
 from maskvote.simulation.sensors import messages
 from maskvote.simulation.sensors.trainer import VoteTrainer
 
-MAX_CLOCK_DRIFT = 20e-6
 MAX_REBOOTS_PER_WAKE = 20
 REPORT_RETRY_INTERVAL_S = 10
 MAX_BOOT_DURATION_S = 1.0
 # A vote leaves this long after its fetch, or after this share of a period if that is shorter.
 VOTE_COMPUTATION_S, VOTE_COMPUTATION_SHARE = 1.0, 0.01
+NIGHTLY_CLIP_COUNT = 3
 _BOOT = Boot(b"simulated")  # A sensor's clock continues through its restarts.
 
 
 @dataclass
 class SensorContext:
-    """What the sensors of one process share. `flags` are those of `period`, by position in the process."""
+    """What the sensors of one process share. The arrays and `period.flags` are by position in the process."""
 
     enrollment: Enrollment
     trainer: VoteTrainer
     reboot_rate: float
-    create_host: Callable[[SensorClock, Lane], Host]
-    create_config: Callable[[int, Lane], SensorConfig]
+    outages: OutageProcess
+    miss_rates: NDArray[np.float64]
+    is_slow: NDArray[np.bool_]
+    create_host: Callable[[DriftingClock, Lane], Host]
+    create_config: Callable[[int, Lane, float], SensorConfig]  # with the sensor's bit rate
     on_wake_end: Callable[["SimulatedSensor", bool], None]  # with whether a gateway has answered
     on_window_end: Callable[["SimulatedSensor"], None]
     period: messages.RunPeriod = field(init=False)
@@ -57,11 +64,7 @@ class _InterceptedAgent(SensorAgent):
         self.sensor.start_vote(payload, on_done)
 
     def receive_broadcast(self, on_done: DoneCallback) -> None:
-        """A sensor that sleeps through a period misses its windows too."""
-        if self.sensor.has_flag(messages.CAN_WAKE):
-            super().receive_broadcast(on_done)
-        else:
-            self.listener.skip_window(lambda _: on_done(WakeResult.LISTENED))
+        self.sensor.call_when_awake(partial(super().receive_broadcast, on_done))
 
 
 class SimulatedSensor:
@@ -72,6 +75,7 @@ class SimulatedSensor:
 
     __slots__ = (
         "_context",
+        "_crystal",
         "_is_reporting",
         "_lane",
         "_reboot_count",
@@ -89,8 +93,10 @@ class SimulatedSensor:
         self, context: SensorContext, index: int, position: int, lane: Lane, boot_time_s: float
     ) -> None:
         self._context, self.index, self.position, self._lane = context, index, position, lane
-        self.clock = SensorClock(lane.queue, 1 + lane.medium.rng.uniform(-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT))
-        self._transceiver = Transceiver(index, lane, self.clock)
+        self.clock, max_drift = SensorClock(lane.queue), 1e-6 * lane.medium.environment.radio.clock_drift_ppm
+        self._crystal = DriftingClock(self.clock, 1 + lane.medium.rng.uniform(-max_drift, max_drift))
+        rate_divisor = SLOW_RATE_DIVISOR if context.is_slow.item(position) else 1
+        self._transceiver = Transceiver(index, lane, self.clock, rate_divisor)
         self.payload, self._reboot_count = b"", 0
         self._is_reporting = False
         self.unreported_counts: NDArray[np.int64] | None = None
@@ -98,6 +104,38 @@ class SimulatedSensor:
 
     def has_flag(self, flag: int) -> bool:
         return bool(self._context.period.flags[self.position] & flag)
+
+    def is_awake(self) -> bool:
+        """An outage only keeps a wake from starting."""
+        if not self.has_flag(messages.CAN_WAKE):
+            return False
+        miss_rate, time_s = self._context.miss_rates.item(self.position), self.clock.get_time_s()
+        return self.has_flag(messages.HAS_NO_OUTAGES) or not self._context.outages.is_out(
+            self.index, miss_rate, time_s
+        )
+
+    def call_when_awake(self, callback: Callable[[], None]) -> None:
+        """In an outage, the call is late, as that of a timer after a suspend."""
+        if self.is_awake():
+            return callback()
+        context, now_s = self._context, self.clock.get_time_s()
+        end_s = context.period.end_s  # The flags may have changed by then.
+        if self.has_flag(messages.CAN_WAKE):
+            miss_rate = context.miss_rates.item(self.position)
+            end_s = context.outages.find_end_s(self.index, miss_rate, now_s, end_s)
+        self._call_at(end_s, partial(self.call_when_awake, callback))
+
+    def record_night(self) -> None:
+        """Add a batch of quiet clips to the journal, now and every 24 hours."""
+        agent = self.agent
+        journal, agent.reporter.has_recorder = agent.journal, True
+        now = journal.get_stamp()
+        batch = Batch(
+            BatchSource.STAMPS, journal.last_scan, now, NIGHTLY_CLIP_COUNT, 0, 0, THRESHOLD_BIN // 2
+        )
+        journal.add_batch(batch, agent.release.number if agent.release else 0)
+        journal.record_scan(now)
+        self.clock.call_later(DAY_S, self.record_night)
 
     def report_clips(self) -> None:
         """Boot early and report the clips, since the cloud labels only batches that it has."""
@@ -115,7 +153,7 @@ class SimulatedSensor:
             self._is_abstaining(False),
             not self._is_abstaining(True),
         )
-        if not self.has_flag(messages.CAN_WAKE):
+        if not self.is_awake():
             self._context.on_wake_end(self, False)
             self._call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:
@@ -153,8 +191,8 @@ class SimulatedSensor:
     def _create_agent(self) -> None:
         context = self._context
         host, config = (
-            context.create_host(self.clock, self._lane),
-            context.create_config(self.index, self._lane),
+            context.create_host(self._crystal, self._lane),
+            context.create_config(self.index, self._lane, self._transceiver.bits_per_second),
         )
         self.agent = _InterceptedAgent(
             host, config, context.enrollment, self._transceiver.send_datagram, boot=_BOOT
@@ -162,7 +200,7 @@ class SimulatedSensor:
         self.agent.sensor, self._transceiver.receiver = self, self.agent
         if self.unreported_counts is not None and not self.agent.journal.next_number:
             add_labelled_batches(self.agent.journal, self.unreported_counts)
-        if self._lane.medium.environment.radio.broadcast:
+        if self._lane.medium.environment.radio.broadcast and not context.is_slow.item(self.position):
             self.agent.listener.receiver = BroadcastReceiver(self.index, self._lane, self.clock)
 
     def _boot_agent(self) -> None:
@@ -178,9 +216,12 @@ class SimulatedSensor:
         self._boot_agent()
 
     def _call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self._call_at(self.clock.get_time_s() + delay_s, callback)
+
+    def _call_at(self, time_s: float, callback: Callable[[], None]) -> None:
         """A reboot cancels `callback`."""
         agent = self.agent
-        self.clock.call_later(delay_s, lambda: callback() if agent is self.agent else None)
+        self.clock.call_at(time_s, lambda: callback() if agent is self.agent else None)
 
     def _draw_reboot(self, on_done: DoneCallback, result: WakeResult) -> None:
         if (
