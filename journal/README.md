@@ -67,6 +67,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [A signed limit on the sleep](sleep-limit.md)
 - [What a sensor takes on a gateway's word](lying-gateways.md)
 - [The C sensor](c-sensor.md)
+- [Flash and RAM for the C sensor's next features](firmware-memory.md)
 - [What makes two files one recording](clip-identity.md)
 - [Which clips a C sensor keeps of a night](clip-thinning.md)
 

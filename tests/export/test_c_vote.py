@@ -35,11 +35,14 @@ NETWORKS = {
     "stored_three_bit": {"mask_bits_per_weight": 3, "feature_version": 1},
     "tiny": TINY_NETWORK,
 }
+FIXED_NETWORKS = NETWORKS | {"self_trained": {"recipe": "self_training"}}
 
 
-@pytest.fixture(scope="module", params=NETWORKS)
+@pytest.fixture(scope="module", params=FIXED_NETWORKS)
 def firmware(request, tmp_path_factory):
-    firmware = Firmware(fix_whitening(create_model(**NETWORKS[request.param])), tmp_path_factory.mktemp("c"))
+    firmware = Firmware(
+        fix_whitening(create_model(**FIXED_NETWORKS[request.param])), tmp_path_factory.mktemp("c")
+    )
     firmware.vectors = build_test_vectors(firmware.model)
     return firmware
 

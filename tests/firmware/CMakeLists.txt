@@ -20,7 +20,8 @@ file(GLOB probe_sources CONFIGURE_DEPENDS probes/*.c)
 add_library(probes SHARED ${probe_sources} $<TARGET_OBJECTS:maskvote_sensor> $<TARGET_OBJECTS:maskvote_model>)
 set_target_properties(probes PROPERTIES PREFIX "" SUFFIX "")
 target_link_libraries(probes maskvote::sensor maskvote_psa_crypto)
-target_link_options(probes PRIVATE -Wl,--wrap=psa_aead_encrypt,--wrap=psa_aead_decrypt)
+target_link_options(probes PRIVATE -Wl,--wrap=psa_aead_encrypt,--wrap=psa_aead_decrypt
+  -Wl,--wrap=maskvote_encode_vote_bits)
 
 add_executable(fuzzer fuzzer/main.c fuzzer/targets.c)
 target_compile_options(fuzzer PRIVATE -Wno-unused-parameter)

@@ -75,6 +75,11 @@ def get_default_settings():
 
 
 @cache
+def get_self_trained_settings():
+    return fix_whitening(create_model(width=None, recipe="self_training")).settings
+
+
+@cache
 def get_small_settings():
     return fix_whitening(create_model(width=8)).settings
 
@@ -117,6 +122,13 @@ def create_config(network, sensor_index=0, **overrides):
         "max_datagram_bytes": network.max_datagram_bytes,
     }
     return SensorConfig(sensor_index=sensor_index, **values | overrides)
+
+
+def build_initial_image(network):
+    """Return an image whose version 0 has the levels of the settings, as after `init`. It omits those."""
+    genesis, levels = network.enrollment.genesis, network.parameters.settings.initial_levels
+    genesis = replace(genesis, publication=replace(genesis.publication, levels=levels))
+    return build_image(create_config(network), replace(network.enrollment, genesis=genesis))
 
 
 class Flash:

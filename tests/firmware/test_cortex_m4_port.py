@@ -9,14 +9,21 @@ import pytest
 from maskvote.export.firmware.ports.cortex_m4.bridge import Clip, Peripherals, run_emulator
 from maskvote.model.features import extract_features
 from maskvote.model.model_file import Model, predict_clips
-from tests.firmware.board import create_blank_model, create_network, get_default_settings
+from tests.firmware.board import (
+    build_initial_image,
+    create_blank_model,
+    create_network,
+    get_default_settings,
+    get_self_trained_settings,
+)
 from tests.firmware.builds import build_target
 from tests.firmware.layers import encode_version, generate_pcm16, start_layers
 from tests.firmware.test_broadcast_wakes import schedule_release
 from tests.firmware.test_broadcasts import ListeningLayers
 from tests.toolchains import cortex_m_toolchain  # noqa: F401
 
-FLASH_LIMIT_BYTES, RAM_LIMIT_BYTES, CLIP_COUNT = 224_000, 96_000, 6
+FLASH_LIMIT_BYTES, RAM_LIMIT_BYTES, CLIP_COUNT = 240_000, 104_000, 6
+STACK_LIMIT_BYTES = 8000  # as in porting.md
 
 pytestmark = pytest.mark.usefixtures("cortex_m_toolchain")
 
@@ -71,8 +78,9 @@ def run_until(sleeps, is_done):
     assert any(is_done() for _ in zip(range(30), sleeps, strict=False))
 
 
-def test_sensor_fits_and_agrees_with_the_host_and_with_predict(tmp_path):
-    host_sensor = start_layers(network := create_network(sensor_count=1))
+@pytest.mark.parametrize("get_settings", [get_default_settings, get_self_trained_settings])
+def test_sensor_fits_and_agrees_with_the_host_and_with_predict(tmp_path, get_settings):
+    host_sensor = start_layers(network := create_network(get_settings(), sensor_count=1))
     settings, peripherals = network.parameters.settings, SimulatedPeripherals(network)
     firmware = build_target(create_blank_model(settings), "maskvote_cortex_m4", "cortex_m4")
     (tmp_path / "image").write_bytes(host_sensor.image)
@@ -108,12 +116,17 @@ def test_sensor_fits_and_agrees_with_the_host_and_with_predict(tmp_path):
 
     sizes = subprocess.check_output(["arm-none-eabi-size", firmware], text=True).splitlines()[1]
     text_bytes, data_bytes, bss_bytes = map(int, sizes.split()[:3])
-    flash_bytes = text_bytes + data_bytes, len(host_sensor.image), peripherals.events[0].second_value
+    flash_bytes = (
+        text_bytes + data_bytes,
+        len(build_initial_image(network)),
+        peripherals.events[0].second_value,
+    )
     stack_bytes = max(event.second_value for event in peripherals.events if event.name.endswith("_cost"))
     ram_bytes = data_bytes + bss_bytes, stack_bytes
     print(f"\nflash of code, image and storage: {flash_bytes} B; static RAM and stack: {ram_bytes} B")
     print("instructions:", {name: peripherals.list_values(name) for name in ("clip_cost", "wake_cost")})
     assert sum(flash_bytes) <= FLASH_LIMIT_BYTES and sum(ram_bytes) <= RAM_LIMIT_BYTES
+    assert stack_bytes <= STACK_LIMIT_BYTES
 
 
 def test_sensor_receives_a_broadcast_release(tmp_path):

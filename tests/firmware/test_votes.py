@@ -19,7 +19,7 @@ from maskvote.training.local_training import compute_expected_vote, compute_marg
 from maskvote.training.review_votes import NO_LABEL, Site, Teachers, compute_review_vote
 from maskvote.training.vote import encode_vote
 from tests.export.runners import Result
-from tests.firmware.board import Status, create_network
+from tests.firmware.board import Status, create_network, get_self_trained_settings
 from tests.firmware.layers import (
     UpdateResult,
     encode_release,
@@ -92,7 +92,7 @@ def check_review_vote(network, clip_count, seed):
     initial = network.enrollment.genesis.publication
     teacher = Teacher(2, commit_balanced_version(network, features, rng.uniform(0.2, 1)))
     publication = commit_balanced_version(network, features, rng.uniform(0.2, 0.8))
-    has_teacher, has_new_sounds = seed % 3 > 0, seed % 5 == 0
+    has_teacher, has_new_sounds = seed % 3 > 0 and not settings.is_self_trained, seed % 5 == 0
     sections = encode_version(network) | encode_teacher(network, teacher)
     sections |= encode_sounds(network, 3) if has_new_sounds else {}
     sections[Section.ROUND] = encode_round_kind(RoundKind(teacher.number * has_teacher, needs_statistic=True))
@@ -109,6 +109,13 @@ def check_review_vote(network, clip_count, seed):
 @pytest.mark.parametrize("clip_count", [*range(4, 34), 45, 46, 47, 56])
 def test_review_vote_and_statistic_agree(clip_count):
     check_review_vote(create_network(seed=clip_count), clip_count, seed=clip_count)
+
+
+@pytest.mark.parametrize("clip_count", [4, 9, 18, 23, 32, 33, 45, 56])
+def test_self_trained_vote_on_all_layers_agrees(clip_count):
+    network = create_network(settings := get_self_trained_settings(), seed=clip_count)
+    assert settings.vote_bit_count == settings.weight_count
+    check_review_vote(network, clip_count, seed=clip_count)
 
 
 def test_review_vote_agrees_on_the_settings_of_release_0_1_0():

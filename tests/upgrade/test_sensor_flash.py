@@ -10,12 +10,16 @@ from tests.firmware.board import Status
 from tests.firmware.test_request_limits import collect_batch_numbers
 from tests.upgrade.create_flash import NIGHT_COUNT, describe_state, record_night, start_sensor
 
-FLASH_PATH = Path(__file__).with_name("flash-0.4.0.xz")
+
+def read_fixture(release):
+    """Return (the flash's content, what describe_state returned in that release)."""
+    data = Path(__file__).with_name(f"flash-{release}.xz").read_bytes()
+    return msgspec.msgpack.decode(lzma.decompress(data))
 
 
-def test_the_flash_of_0_4_0_keeps_its_models_clips_vote_and_batches():
-    data = lzma.decompress(FLASH_PATH.read_bytes())
-    flash_data, expected = msgspec.msgpack.decode(data)
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_the_flash_of_a_release_keeps_its_models_clips_vote_and_batches(release):
+    flash_data, expected = read_fixture(release)
     sensor = start_sensor(flash_data)
     assert describe_state(sensor) == expected and all(expected[1:]) and all(expected[-1])
 
@@ -34,7 +38,7 @@ def test_the_flash_of_0_4_0_keeps_its_models_clips_vote_and_batches():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_the_flash_of_0_4_0_spares_its_first_blocks():
-    flash_data, _ = msgspec.msgpack.decode(lzma.decompress(FLASH_PATH.read_bytes()))
+    flash_data, _ = read_fixture("0.4.0")
     sensor = start_sensor(flash_data)
     sensor.flash.worn_blocks = {0: "erase", 1: "erase"}
     assert all(sensor.save_record("a_record", bytes([index]) * 200) for index in range(60))

@@ -8,7 +8,7 @@ from importlib.resources.abc import Traversable
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.export import provisioning_image
+from maskvote.export import provisioning_image, whitening_code
 from maskvote.export.frame_lengths import list_frame_lengths
 from maskvote.field import nights
 from maskvote.model import (
@@ -33,7 +33,8 @@ from maskvote.training import augmentation, local_training, review_votes, shared
 
 Tables = dict[str, NDArray[np.generic]]
 
-_C_TYPES = {"float32": "float", "uint8": "uint8_t", "int16": "int16_t", "uint32": "uint32_t"}
+_C_TYPES = {"float32": "float", "uint8": "uint8_t", "uint32": "uint32_t"}
+_MAX_SINGLE_PASS_VALUE_COUNT = 8192  # A second pass repeats the forward pass of each clip.
 _SOURCE_SUFFIXES = (".c", ".h", ".cmake", ".ld", ".py", "CMakeLists.txt")
 # These become macros of the same name, like the numbers of the specification.
 _MODULE_CONSTANTS = {
@@ -55,6 +56,7 @@ _MODULE_CONSTANTS = {
     texture: "TEXTURE_COUNT MAX_REMOVED_LEVEL ROUGHNESS_START",
     vote: "DITHER_ROW_COUNT VALUE_SCALE",
     whitening: "WHITENING_DAMPING",
+    whitening_code: "RICE_PARAMETER_BIT_COUNT DIAGONAL_BIT_COUNT",
 }
 # Every number of these modules becomes a macro with this prefix.
 _MODULE_PREFIXES = {review_votes: "REVIEW", threshold: "STATISTIC"}
@@ -148,7 +150,9 @@ def _list_constants(model: Model) -> dict[str, object]:
         "ACTIVATION_COUNT": layout.size + scratch_size,
         "VOTE_BIT_COUNT": settings.vote_bit_count,
         "VOTE_SIZE_BYTES": settings.vote_size_bytes,
-        "FITTED_MATRIX_ORDER": 0 if settings.initial_levels else max(map(max, settings.layer_shapes)),
+        "PASS_VALUE_COUNT": _count_pass_values(settings),
+        "IS_SELF_TRAINED": int(settings.is_self_trained),
+        **_list_whitening_constants(settings),
         "VOTE_RMS": float(settings.vote_rms),
         "MIN_VOTE_CLIP_COUNT": settings.min_vote_clip_count,
         "MIN_DURATION_MS": round(1000 * audio.MIN_DURATION_S),
@@ -156,14 +160,23 @@ def _list_constants(model: Model) -> dict[str, object]:
     }
 
 
+def _list_descriptor_tables(band_count: int) -> Tables:
+    """Return novelty.build_descriptor_matrix as one period of its cosine, and each descriptor's indexes."""
+    pairs = [(row, index) for row, count in enumerate(novelty.COSINE_COUNTS) for index in range(count)]
+    pairs.insert(novelty.ROLLOFF_INDEX, (0, 0))
+    rows, frequencies = np.array(pairs, np.uint8).T
+    cosines = np.cos(np.arange(4 * band_count) * np.pi / (2 * band_count)) / band_count
+    return {
+        "descriptor_rows": rows,
+        "descriptor_frequencies": frequencies,
+        "descriptor_cosines": cosines.astype(np.float32),
+    }
+
+
 def _list_inference_tables(model: Model) -> Tables:
     settings, fitted = model.settings, model.settings.scaling
     rows, columns = np.array(settings.layer_shapes, np.uint32).T
     patch_features, position_codes = scaling.get_patch_layout(fitted.band_count)
-    band_count = fitted.band_count // scaling.BANDS_PER_COARSE_BAND
-    descriptors = novelty.build_descriptor_matrix(band_count).T.reshape(
-        novelty.DESCRIPTOR_COUNT, -1, band_count
-    )
     return {
         "levels": np.frombuffer(model.publication.levels, np.uint8),
         "novelty": np.frombuffer(assessment.get_novelty(model), np.uint8),
@@ -187,30 +200,56 @@ def _list_inference_tables(model: Model) -> Tables:
         "patch_features": patch_features.astype(np.uint8),
         "position_codes": position_codes,
         "patch_projection": np.frombuffer(fitted.projection, "<f4").reshape(scaling.PATCH_SIZE, -1).T,
-        "descriptor_rows": np.abs(descriptors).sum(2).argmax(1).astype(np.uint8),  # each reads only one
-        "descriptor_weights": descriptors.sum(1),
+        **_list_descriptor_tables(fitted.band_count // scaling.BANDS_PER_COARSE_BAND),
         "slope_widths": np.array(texture.SLOPE_WIDTHS, np.uint8),
+    }
+
+
+def _list_vote_starts(settings: TrainingSettings) -> NDArray[np.uint32]:
+    """Return the index of each layer's first bit in a vote, and then the vote's bit count."""
+    is_voted = np.isin(np.arange(len(settings.layer_shapes)), settings.voted_layer_indexes)
+    return np.cumsum([0, *(is_voted * settings.layer_sizes)], dtype=np.uint32)
+
+
+def _count_pass_values(settings: TrainingSettings) -> int:
+    """Return the floats of the sensor's gradient buffer: a whole vote, or the least for two passes."""
+    bit_count = settings.vote_bit_count
+    if bit_count <= _MAX_SINGLE_PASS_VALUE_COUNT:
+        return bit_count
+    starts = _list_vote_starts(settings)
+    return int(np.maximum(starts, bit_count - starts).min())
+
+
+def _list_whitening_constants(settings: TrainingSettings) -> dict[str, object]:
+    if not settings.initial_levels:  # The firmware fits each version's whitening.
+        return {"FITTED_MATRIX_ORDER": max(map(max, settings.layer_shapes))}
+    code = whitening_code.encode_whitening(settings)
+    return {
+        "FITTED_MATRIX_ORDER": 0,
+        "MAX_MATRIX_ORDER": code.max_order,
+        "WHITENING_BIAS_GAIN": code.bias_gain,
     }
 
 
 def _list_vote_tables(model: Model) -> Tables:
     settings = model.settings
-    shapes = np.array(settings.layer_shapes)
-    shapes[~np.isin(np.arange(len(shapes)), settings.voted_layer_indexes)] = 0
     tables: Tables = {
-        "vote_starts": np.cumsum([0, *shapes.prod(1)], dtype=np.uint32),
+        "vote_starts": _list_vote_starts(settings),
         "leak_shares": review_votes.LEAK_SHARES,
-        "leak_share_prior": review_votes.LEAK_SHARE_PRIOR,
+        "leak_share_prior": (
+            review_votes.SELF_TRAINING_SHARE_PRIOR
+            if settings.is_self_trained
+            else review_votes.LEAK_SHARE_PRIOR
+        ),
     }
-    if not settings.initial_levels:  # The firmware fits each version's whitening.
+    if not settings.initial_levels:
         views = np.frombuffer(settings.calibration_features, "<f2").astype(np.float32)
         return tables | {"calibration_views": views}
-    whiteners = whitening.get_whiteners(settings, settings.initial_levels)
-    matrices = [matrix for whitener in whiteners for matrix in (whitener.left, whitener.right)]
-    triangles = np.concatenate([matrix[np.tril_indices(len(matrix))] for matrix in matrices])
+    code = whitening_code.encode_whitening(settings)
     return tables | {
-        "whitening_starts": np.cumsum([0, *(shapes * (shapes + 1) // 2).sum(1)], dtype=np.uint32),
-        "whitening_triangles": np.rint(triangles * (2**15 - 1) / np.abs(triangles).max()).astype(np.int16),
+        "whitening_starts": np.array(code.start_bits, np.uint32),
+        "whitening_block_orders": np.array(code.block_orders, np.uint32),
+        "whitening_code": np.frombuffer(code.data, np.uint8),
     }
 
 

@@ -113,11 +113,22 @@ int probe_send_vote(maskvote_sensor *sensor, int slot, maskvote_span upload)
     return run_client(sensor, slot) ? sensor->workspace.radio.client.vote_status : MASKVOTE_VOTE_UNAVAILABLE;
 }
 
+static float recorded_vote[MASKVOTE_VOTE_BIT_COUNT];
+
+/* The linker wraps this function, since the sensor holds only one pass's part of the expected vote. */
+__typeof__(maskvote_encode_vote_bits) __real_maskvote_encode_vote_bits;
+void __wrap_maskvote_encode_vote_bits(const float *values, uint32_t first_bit, uint32_t end_bit, uint32_t round_number,
+                                      uint32_t sensor_index, uint8_t payload[MASKVOTE_VOTE_SIZE_BYTES])
+{
+    memcpy(recorded_vote + first_bit, values, (end_bit - first_bit) * sizeof *values);
+    __real_maskvote_encode_vote_bits(values, first_bit, end_bit, round_number, sensor_index, payload);
+}
+
 int probe_compute_vote(maskvote_sensor *sensor, uint8_t *upload, float *expected_vote)
 {
-    maskvote_voting_workspace *workspace = &sensor->workspace.voting;
-    const size_t size_bytes = maskvote_compute_vote(&sensor->models, &sensor->clips, workspace, upload);
-    memcpy(expected_vote, workspace->memory.vote.values, sizeof workspace->memory.vote.values);
+    memset(recorded_vote, 0, sizeof recorded_vote);
+    const size_t size_bytes = maskvote_compute_vote(&sensor->models, &sensor->clips, &sensor->workspace.voting, upload);
+    memcpy(expected_vote, recorded_vote, sizeof recorded_vote);
     return (int)size_bytes;
 }
 

@@ -22,11 +22,20 @@ static float decode_scale(float code)
     return MASKVOTE_MIN_SCALE * expf(code / MASKVOTE_SCALE_STEPS);
 }
 
+/* A descriptor is a DCT-II coefficient of one row of the profile. The rolloff is the last band less coefficient 0. */
+static float compute_descriptor(const float *profile, int index)
+{
+    const uint32_t period = sizeof maskvote_descriptor_cosines / sizeof *maskvote_descriptor_cosines;
+    const float *row = profile + maskvote_descriptor_rows[index] * MASKVOTE_PROFILE_BAND_COUNT;
+    float sum = 0.0f;
+    for (uint32_t band = 0; band < MASKVOTE_PROFILE_BAND_COUNT; band++)
+        sum += row[band] * maskvote_descriptor_cosines[maskvote_descriptor_frequencies[index] * (2 * band + 1) % period];
+    return index == MASKVOTE_ROLLOFF_INDEX ? row[MASKVOTE_PROFILE_BAND_COUNT - 1] - sum : sum;
+}
+
 static float compute_deviation(const float *profile, const uint8_t *novelty, int index)
 {
-    const float descriptor = maskvote_compute_dot_product(
-        profile + maskvote_descriptor_rows[index] * MASKVOTE_PROFILE_BAND_COUNT,
-        maskvote_descriptor_weights + index * MASKVOTE_PROFILE_BAND_COUNT, MASKVOTE_PROFILE_BAND_COUNT);
+    const float descriptor = compute_descriptor(profile, index);
     const int center_code = (novelty[1 + index] ^ 0x80) - 0x80; /* two's complement */
     const float scale = decode_scale(novelty[1 + MASKVOTE_DESCRIPTOR_COUNT + index]);
     return descriptor / scale - (float)center_code / MASKVOTE_CENTER_STEPS;

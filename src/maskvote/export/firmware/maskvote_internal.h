@@ -21,6 +21,12 @@ static inline float clamp_value(float value, float lowest, float highest)
     return value > highest ? highest : get_maximum(value, lowest);
 }
 
+/* The logistic function. With tanhf, the library would need another 0.8 kB. */
+static inline float compute_probability(float logit)
+{
+    return 1.0f / (1.0f + expf(-logit));
+}
+
 static inline float compute_mean(const float *values, uint32_t count)
 {
     /* Kahan summation: an offset or a pop makes the sum so large that it would round the signal away. */

@@ -17,15 +17,17 @@ static void save_vote_record(maskvote_sensor *sensor)
     maskvote_save_record(&sensor->storage, OUTCOMES_RECORD, &sensor->votes, sizeof sensor->votes);
 }
 
-bool maskvote_load_vote(maskvote_sensor *sensor, maskvote_upload *upload)
+bool maskvote_load_vote(maskvote_sensor *sensor)
 {
+    maskvote_upload *upload = &sensor->upload;
     upload->size_bytes = maskvote_load_record(&sensor->storage, UPLOAD_RECORD, upload->data, sizeof upload->data);
     upload->round_number = maskvote_read_varint(&MASKVOTE_READER(MASKVOTE_SPAN(upload->data, upload->size_bytes)));
     return upload->round_number == sensor->models.version.number + 1;
 }
 
-bool maskvote_create_vote(maskvote_sensor *sensor, maskvote_upload *upload)
+bool maskvote_create_vote(maskvote_sensor *sensor)
 {
+    maskvote_upload *upload = &sensor->upload;
     upload->round_number = sensor->models.version.number + 1;
     upload->size_bytes = maskvote_compute_vote(&sensor->models, &sensor->clips, &sensor->workspace.voting, upload->data);
     if (!upload->size_bytes)
@@ -56,9 +58,9 @@ void maskvote_record_vote_status(maskvote_sensor *sensor, uint32_t round_number,
     maskvote_record_event(sensor->board, "vote_status", round_number, status);
 }
 
-maskvote_link_result maskvote_send_vote(maskvote_sensor *sensor, const maskvote_upload *upload, uint32_t inviting_slot,
-                                        bool is_second_copy)
+maskvote_link_result maskvote_send_vote(maskvote_sensor *sensor, uint32_t inviting_slot, bool is_second_copy)
 {
+    const maskvote_upload *upload = &sensor->upload;
     maskvote_client *client = &sensor->workspace.radio.client;
     maskvote_link_result result = MASKVOTE_LINK_UNREACHABLE;
     /* Over budget, the upload continues at the same gateway in a later wake. */
@@ -140,9 +142,8 @@ void maskvote_record_outcomes(maskvote_sensor *sensor, const maskvote_fetch_repl
             sort_rounds(record);
         if (record->unlogged_count > MASKVOTE_MAX_UNLOGGED_VOTE_COUNT)
             settle_first_round(sensor, MASKVOTE_OUTCOME_UNKNOWN);
-        maskvote_upload upload;
-        maskvote_load_vote(sensor, &upload);
-        if (upload.round_number == round_number)
+        maskvote_load_vote(sensor);
+        if (sensor->upload.round_number == round_number)
             delete_vote(sensor);
         record->acknowledged_round = 0;
     }

@@ -5,22 +5,15 @@
 
 #include "link.h"
 
-/* `size_bytes` is 0 if there is none. */
-typedef struct {
-    uint32_t round_number;
-    size_t size_bytes;
-    uint8_t data[MASKVOTE_MAX_UPLOAD_BYTES];
-} maskvote_upload;
-
 void maskvote_load_vote_record(maskvote_sensor *sensor);
 
-/* Each returns whether `upload` is a stored vote on the held version. */
-bool maskvote_load_vote(maskvote_sensor *sensor, maskvote_upload *upload);
-bool maskvote_create_vote(maskvote_sensor *sensor, maskvote_upload *upload);
+/* Each fills sensor->upload, and returns whether that is a stored vote on the held version. */
+bool maskvote_load_vote(maskvote_sensor *sensor);
+bool maskvote_create_vote(maskvote_sensor *sensor);
 
-/* Return MASKVOTE_LINK_DONE once a gateway has acknowledged or refused it. A second copy goes only to the other. */
-maskvote_link_result maskvote_send_vote(maskvote_sensor *sensor, const maskvote_upload *upload, uint32_t inviting_slot,
-                                        bool is_second_copy);
+/* Return MASKVOTE_LINK_DONE once a gateway has acknowledged or refused sensor->upload. A second copy goes only to the
+ * other gateway. */
+maskvote_link_result maskvote_send_vote(maskvote_sensor *sensor, uint32_t inviting_slot, bool is_second_copy);
 void maskvote_record_vote_status(maskvote_sensor *sensor, uint32_t round_number, maskvote_vote_status status);
 
 /* An uncounted vote is declared until the log has it, since the gateway may lose its disk first. */

@@ -150,7 +150,8 @@ static void add_sound(float *view, const float *sound, int shift, const float *b
     for (int group = 0; group < MASKVOTE_PROFILE_BAND_COUNT; group++) {
         float share = 0.0f;
         for (int band = group * GROUP_SIZE; band < (group + 1) * GROUP_SIZE; band++) {
-            const float ratio = expm1f(sound[shift_band(band, shift)]) * expf(background[band] + gain - view[band]);
+            const float ratio =
+                (expf(sound[shift_band(band, shift)]) - 1) * expf(background[band] + gain - view[band]);
             view[band] += logf(1 + ratio);
             share += ratio / (1 + ratio) / GROUP_SIZE;
         }
@@ -194,14 +195,14 @@ void maskvote_add_review_batch(maskvote_site *site)
         const int shift = (int)((index + sensor_index % shift_count) % shift_count) - MASKVOTE_REVIEW_MAX_CLIP_SHIFT;
         build_varied_clip(site, rows[index], index < mixed_count, shift,
                           (random_stream){key, stream.position + index, varied_count});
-        maskvote_add_soft_clip(&workspace->memory.vote, workspace->features, site->targets[rows[index]]);
+        maskvote_add_soft_clip(&workspace->memory.gradient, workspace->features, site->targets[rows[index]]);
     }
     if (!maskvote_load_sounds(site->models, &maskvote_get_scratch(workspace)->record.models.sounds))
         return;
     stream.position += VARIATION_DRAW_COUNT * varied_count;
     for (uint32_t index = 0; index < TRANSPLANT_COUNT; index++) {
         build_transplant(site, index, (random_stream){key, stream.position + index, TRANSPLANT_COUNT});
-        maskvote_add_soft_clip(&workspace->memory.vote, workspace->features,
+        maskvote_add_soft_clip(&workspace->memory.gradient, workspace->features,
                                index >= MASKVOTE_REVIEW_TRANSPLANTS_PER_CLASS);
     }
 }

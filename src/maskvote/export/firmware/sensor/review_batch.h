@@ -4,7 +4,7 @@
 
 #include "review_site.h"
 
-/* Add them to the workspace's vote, which must have begun. */
+/* Add them to the workspace's gradient, which must have begun. */
 void maskvote_add_review_batch(maskvote_site *site);
 
 #endif

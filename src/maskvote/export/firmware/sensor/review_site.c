@@ -66,6 +66,7 @@ static void select_rows(maskvote_site *site)
     }
 }
 
+/* The teacher keeps the labels from drifting, and the held version adds what the rounds have corrected. */
 static void combine_margins(maskvote_site *site, float *margins)
 {
     float others[MAX_ROW_COUNT];
@@ -80,13 +81,8 @@ static void combine_margins(maskvote_site *site, float *margins)
     for (uint32_t row = 0; row < site->row_count && hidden_count > 0; row++)
         margins[row] = (others[row] + margins[row]) / 2;
     maskvote_compute_margins(site, MASKVOTE_MODEL_HELD_VERSION, others);
-    for (uint32_t row = 0; row < site->row_count; row++) {
-        const maskvote_label label = get_label(site, row);
-        if (label == MASKVOTE_UNLABELLED)
-            margins[row] += MASKVOTE_REVIEW_CURRENT_VERSION_SHARE * (others[row] - margins[row]);
-        else
-            margins[row] = label == MASKVOTE_LEAK ? MASKVOTE_REVIEW_LABEL_MARGIN : -MASKVOTE_REVIEW_LABEL_MARGIN;
-    }
+    for (uint32_t row = 0; row < site->row_count; row++)
+        margins[row] += MASKVOTE_REVIEW_CURRENT_VERSION_SHARE * (others[row] - margins[row]);
 }
 
 /* The weight of a hypothesis is up to 21^32, beyond a float. All weights are therefore multiplied by this. */
@@ -96,7 +92,7 @@ static void compute_leak_posterior(const float *margins, uint32_t count, float *
 {
     float ratios[MAX_ROW_COUNT], total_weight = 0.0f;
     for (uint32_t row = 0; row < count; row++) {
-        const float probability = 0.5f + 0.5f * tanhf(0.5f * margins[row] / MASKVOTE_REVIEW_TEMPERATURE);
+        const float probability = compute_probability(margins[row] / MASKVOTE_REVIEW_TEMPERATURE);
         ratios[row] =
             (MASKVOTE_REVIEW_LIKELIHOOD_FLOOR + probability) / (MASKVOTE_REVIEW_LIKELIHOOD_FLOOR + 1 - probability);
         targets[row] = 0.0f;
@@ -144,7 +140,15 @@ void maskvote_review_site(maskvote_site *site)
 {
     float margins[MAX_ROW_COUNT];
     select_rows(site);
-    combine_margins(site, margins);
+    if (MASKVOTE_IS_SELF_TRAINED)
+        maskvote_compute_margins(site, MASKVOTE_MODEL_HELD_VERSION, margins);
+    else
+        combine_margins(site, margins);
+    for (uint32_t row = 0; row < site->row_count; row++) {
+        const maskvote_label label = get_label(site, row);
+        if (label != MASKVOTE_UNLABELLED)
+            margins[row] = label == MASKVOTE_LEAK ? MASKVOTE_REVIEW_LABEL_MARGIN : -MASKVOTE_REVIEW_LABEL_MARGIN;
+    }
     compute_leak_posterior(margins, site->row_count, site->targets);
     for (uint32_t row = 0; row < site->row_count; row++) {
         if (get_label(site, row) != MASKVOTE_UNLABELLED)

@@ -79,9 +79,9 @@ static void pace_wake(maskvote_sensor *sensor, int64_t wake_ms)
         timing->next_wake_ms = paced_ms;
 }
 
-static wake_result run_vote(maskvote_sensor *sensor, const maskvote_upload *upload, uint32_t slot, bool is_second_copy)
+static wake_result run_vote(maskvote_sensor *sensor, uint32_t slot, bool is_second_copy)
 {
-    const maskvote_link_result result = maskvote_send_vote(sensor, upload, slot, is_second_copy);
+    const maskvote_link_result result = maskvote_send_vote(sensor, slot, is_second_copy);
     if (sensor->votes.status)
         return (wake_result)sensor->votes.status;
     /* The invitation may last another round. */
@@ -90,7 +90,7 @@ static wake_result run_vote(maskvote_sensor *sensor, const maskvote_upload *uplo
 }
 
 /* Send the reports, learn what is new and the last vote's outcome, and resend an unsaved vote. */
-static wake_result run_fetch(maskvote_sensor *sensor, uint32_t *slot, maskvote_upload *upload)
+static wake_result run_fetch(maskvote_sensor *sensor, uint32_t *slot)
 {
     const maskvote_models *models = &sensor->models;
     maskvote_fetch_reply reply;
@@ -101,30 +101,29 @@ static wake_result run_fetch(maskvote_sensor *sensor, uint32_t *slot, maskvote_u
     maskvote_record_outcomes(sensor, &reply);
     if (reply.participation == MASKVOTE_PARTICIPATION_NOT_INVITED || !models->version.is_training)
         return WAKE_NOT_INVITED;
-    const bool has_vote = maskvote_load_vote(sensor, upload);
+    const bool has_vote = maskvote_load_vote(sensor);
     /* A gateway that was told an older version may have answered for that version's round. */
     if (reply.participation == MASKVOTE_PARTICIPATION_VOTE_NEEDED || models->base_number < models->version.number)
-        return has_vote ? run_vote(sensor, upload, *slot, false) : WAKE_VOTE_NEEDED;
+        return has_vote ? run_vote(sensor, *slot, false) : WAKE_VOTE_NEEDED;
     if (!has_vote) /* The gateway has a vote that this flash has lost. */
         return (wake_result)reply.participation;
-    maskvote_record_vote_status(sensor, upload->round_number, (maskvote_vote_status)reply.participation);
-    return sensor->votes.status == MASKVOTE_VOTE_SAVED ? WAKE_VOTE_SAVED : run_vote(sensor, upload, *slot, true);
+    maskvote_record_vote_status(sensor, sensor->upload.round_number, (maskvote_vote_status)reply.participation);
+    return sensor->votes.status == MASKVOTE_VOTE_SAVED ? WAKE_VOTE_SAVED : run_vote(sensor, *slot, true);
 }
 
 static void run_exchanges(maskvote_sensor *sensor)
 {
-    maskvote_upload upload;
     uint32_t slot;
     int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
-    wake_result result = run_fetch(sensor, &slot, &upload);
+    wake_result result = run_fetch(sensor, &slot);
     if (result == WAKE_VOTE_NEEDED) {
         pace_wake(sensor, wake_ms);
         save_clocks(sensor);
-        if (maskvote_create_vote(sensor, &upload)) {
-            result = run_vote(sensor, &upload, slot, false);
+        if (maskvote_create_vote(sensor)) {
+            result = run_vote(sensor, slot, false);
         } else { /* It abstains, since the round would otherwise wait for this invitation. */
             wake_ms = maskvote_get_time_ms(&sensor->timing);
-            result = run_fetch(sensor, &slot, &upload);
+            result = run_fetch(sensor, &slot);
         }
     }
     pace_wake(sensor, wake_ms);

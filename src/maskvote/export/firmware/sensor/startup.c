@@ -38,7 +38,7 @@ uint32_t maskvote_get_min_block_count(uint32_t block_size_bytes)
         size_t size_bytes;
     } groups[] = {
         {MASKVOTE_CLIP_PAGE_COUNT, sizeof(maskvote_clip_page)},
-        {2, VERSION_SIZE_BYTES}, /* and the teacher */
+        {MASKVOTE_IS_SELF_TRAINED ? 1 : 2, VERSION_SIZE_BYTES}, /* and the teacher */
         {1, sizeof(maskvote_model_record)},
         {1, sizeof(maskvote_sounds_record)},
         {1, MASKVOTE_MAX_UPLOAD_BYTES},

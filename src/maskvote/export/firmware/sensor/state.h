@@ -42,6 +42,13 @@ typedef struct {
     uint8_t unlogged_count, status, pending_reply_count;
 } maskvote_vote_record;
 
+/* A copy of the stored vote. `size_bytes` is 0 if there is none. */
+typedef struct {
+    uint32_t round_number;
+    size_t size_bytes;
+    uint8_t data[MASKVOTE_MAX_UPLOAD_BYTES];
+} maskvote_upload;
+
 typedef struct {
     const maskvote_board *board;
     maskvote_vote_record votes;
@@ -66,6 +73,7 @@ typedef struct {
     maskvote_storage storage;
     maskvote_clip_store clips;
     maskvote_journal journal;
+    maskvote_upload upload;
     maskvote_workspace workspace;
 } maskvote_sensor;
 

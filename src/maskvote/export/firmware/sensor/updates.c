@@ -209,7 +209,7 @@ maskvote_update_result maskvote_apply_review_sections(maskvote_models *models, c
 {
     maskvote_key_set key_set;
     maskvote_update_result result = maskvote_get_reply_key_set(models, sections, &key_set);
-    if (result == MASKVOTE_UPDATE_ACCEPTED)
+    if (result == MASKVOTE_UPDATE_ACCEPTED && !MASKVOTE_IS_SELF_TRAINED) /* Its flash has no blocks for a teacher. */
         result = apply_model(models, &key_set, MASKVOTE_MODEL_TEACHER, sections[MASKVOTE_SECTION_TEACHER], workspace);
     if (result == MASKVOTE_UPDATE_ACCEPTED)
         result =

@@ -1,9 +1,9 @@
-/* The memory of a vote. Only one model and one finished clip are in RAM at a time. */
+/* The memory of a vote. Only one model, one finished clip and the layers of one pass are in RAM at a time. */
 #ifndef MASKVOTE_VOTE_WORKSPACE_H
 #define MASKVOTE_VOTE_WORKSPACE_H
 
 #include "clip_store.h"
-#include "maskvote_vote.h"
+#include "maskvote_vote_gradient.h"
 #include "models.h"
 
 typedef struct {
@@ -21,11 +21,12 @@ typedef struct {
 typedef struct {
     uint8_t levels[MASKVOTE_WEIGHT_COUNT];
     float features[MASKVOTE_FEATURE_COUNT];
+    float values[MASKVOTE_PASS_VALUE_COUNT];
     union {
-        maskvote_vote vote;
+        maskvote_gradient gradient;
         struct {
-            uint8_t vote_state[offsetof(maskvote_vote, activations)];
-            maskvote_vote_scratch scratch; /* Adding a clip to the vote overwrites it. */
+            uint8_t gradient_state[offsetof(maskvote_gradient, scratch)];
+            maskvote_vote_scratch scratch; /* Adding a clip to the gradient overwrites it. */
         } between_clips;
     } memory;
 } maskvote_voting_workspace;

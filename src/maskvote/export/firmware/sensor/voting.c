@@ -42,7 +42,7 @@ static float compute_threshold_statistic(maskvote_site *site)
 
 static void add_labelled_clips(maskvote_site *site)
 {
-    maskvote_vote *vote = &site->workspace->memory.vote;
+    maskvote_gradient *gradient = &site->workspace->memory.gradient;
     maskvote_clip_page *page = &maskvote_get_scratch(site->workspace)->record.page;
     float *features = site->workspace->features;
     for (uint32_t index = 0; index < site->store->clip_count; index++) {
@@ -50,13 +50,13 @@ static void add_labelled_clips(maskvote_site *site)
         if (label == MASKVOTE_UNLABELLED)
             continue;
         site->is_damaged |= !maskvote_load_features(site->store, index, page, features);
-        maskvote_add_vote_clip(vote, features, label == MASKVOTE_LEAK);
+        maskvote_add_labelled_clip(gradient, features, label == MASKVOTE_LEAK);
     }
-    const bool lacks_leak = vote->leak_count == 0;
+    const bool lacks_leak = gradient->leak_count == 0;
     const maskvote_span substitute = site->models->config->substitute_clips[lacks_leak];
-    if ((lacks_leak || vote->leak_count == vote->clip_count) && substitute.size_bytes) {
+    if ((lacks_leak || gradient->leak_count == gradient->clip_count) && substitute.size_bytes) {
         maskvote_decode_features(substitute.data, features);
-        maskvote_add_vote_clip(vote, features, lacks_leak);
+        maskvote_add_labelled_clip(gradient, features, lacks_leak);
     }
 }
 
@@ -72,18 +72,22 @@ size_t maskvote_compute_vote(maskvote_models *models, maskvote_clip_store *store
         maskvote_review_site(&site);
     site.is_damaged |= !maskvote_load_model(models, MASKVOTE_MODEL_HELD_VERSION,
                                             &maskvote_get_scratch(workspace)->record.models.model, workspace->levels);
-    maskvote_vote *vote = &workspace->memory.vote;
     const maskvote_version *version = &models->version;
-    maskvote_begin_vote(vote, workspace->levels, version->step);
-    (is_review ? maskvote_add_review_batch : add_labelled_clips)(&site);
-    if (site.is_damaged || maskvote_finish_gradient(vote) != MASKVOTE_OK)
-        return 0;
-
     maskvote_writer writer = MASKVOTE_WRITER(upload, MASKVOTE_MAX_UPLOAD_BYTES);
     maskvote_write_varint(&writer, version->number + 1);
     maskvote_write_varint(&writer, version->epoch);
     maskvote_write_bytes(&writer, MASKVOTE_SPAN(version->hash_prefix, sizeof version->hash_prefix));
-    maskvote_encode_vote(vote->values, version->number + 1, models->config->sensor_index, upload + writer.size_bytes);
+    maskvote_gradient *gradient = &workspace->memory.gradient;
+    for (int layer = 0; layer < MASKVOTE_LAYER_COUNT; layer = gradient->end_layer) {
+        maskvote_begin_gradient(gradient, workspace->levels, version->step, layer, workspace->values,
+                                MASKVOTE_PASS_VALUE_COUNT);
+        (is_review ? maskvote_add_review_batch : add_labelled_clips)(&site);
+        if (site.is_damaged || maskvote_finish_gradient(gradient) != MASKVOTE_OK)
+            return 0;
+        maskvote_encode_vote_bits(workspace->values, maskvote_vote_starts[layer],
+                                  maskvote_vote_starts[gradient->end_layer], version->number + 1,
+                                  models->config->sensor_index, upload + writer.size_bytes);
+    }
     writer.size_bytes += MASKVOTE_VOTE_SIZE_BYTES;
     if (models->round.needs_statistic)
         maskvote_write_integer(&writer, maskvote_encode_half(statistic), 2);
