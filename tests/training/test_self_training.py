@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE, TrainingSettings, create_settings
+from maskvote.model.specification import compute_specification_hash
 from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
 from maskvote.training import whitening
 from maskvote.training.pretraining import create_pretrained_settings
@@ -38,6 +39,11 @@ def test_a_vote_covers_all_layers(trusted):
 def test_only_the_recipe_self_training_is_stored(trusted, settings):
     assert "recipe" not in msgspec.to_builtins(create_settings(trusted, 1, recipe="teacher"))
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(settings), type=TrainingSettings).is_self_trained
+
+
+def test_a_program_that_ignores_the_recipe_has_another_specification_hash(settings):
+    unaware = replace(settings, recipe=msgspec.UNSET)
+    assert compute_specification_hash(unaware) != compute_specification_hash(settings)
 
 
 @pytest.mark.parametrize("stratum_sizes", [(1000, 0, 0), (900, 80, 20), (0, 300, 700)])

@@ -22,6 +22,7 @@ from maskvote.model.settings import TrainingSettings
 NETWORK_VERSION = 1
 # Sensors and exported firmware must agree with it, so it changes only with the meaning of a vote.
 RULE_VERSION = 2
+SELF_TRAINING_RULE_VERSION = 3  # A program that ignores the recipe would cast other votes.
 MODEL_ID_SIZE_BYTES = 32
 
 
@@ -83,7 +84,8 @@ def compute_scoring_hash(feature_version: int) -> bytes:
 def get_specification(settings: TrainingSettings) -> Specification:
     """Raise InputError if the running code does not implement the specification of `settings`."""
     feature_version = settings.scaling.feature_version
-    specification = get_recorded_specification(feature_version, RULE_VERSION)
+    rule_version = SELF_TRAINING_RULE_VERSION if settings.is_self_trained else RULE_VERSION
+    specification = get_recorded_specification(feature_version, rule_version)
     require_implemented(specification)
     if settings.scoring_hash not in (b"", implemented_hash := compute_scoring_hash(feature_version)):
         raise InputError(
