@@ -2,8 +2,10 @@
 
 import asyncio
 
+import pytest
+
 from maskvote.cloud.api.queries import list_versions
-from maskvote.cloud.field.queries import compute_release_share
+from maskvote.cloud.field.queries import evaluate_release
 from maskvote.cloud.rounds.releaser import STAGED_NOTE
 from maskvote.cloud.state import commands
 from maskvote.protocol.field_messages import LabelValue
@@ -31,7 +33,7 @@ def test_labels_that_an_unapproved_first_release_trained_on_start_no_schedule():
     assert len(cluster.list_reasons()) == 1
 
 
-def test_an_approved_release_is_listed_as_staged_and_its_sample_as_up_to_date():
+def test_an_approved_release_is_listed_as_staged_and_each_release_has_its_own_share():
     cluster = StagedCluster()
     cluster.reports_scores = False
     cluster.run_command(commands.Configure(requires_approval=True))
@@ -43,4 +45,11 @@ def test_an_approved_release_is_listed_as_staged_and_its_sample_as_up_to_date():
     assert [row.note for row in rows if row.version == number] == [STAGED_NOTE]
     cluster.wait_for(lambda: (cluster.leader.field.take_snapshot().contacts["release"] == number).any())
     snapshot = cluster.leader.field.take_snapshot()
-    assert compute_release_share(snapshot, snapshot.districts >= 0) == 100
+    fleet, staged_share = (
+        evaluate_release(snapshot).fleet,
+        100 * (snapshot.contacts["release"] == number).mean(),
+    )
+    assert 0 < staged_share <= 50
+    assert (fleet.release_share, fleet.staged_share) == pytest.approx(
+        (100 - staged_share, staged_share), abs=0.1
+    )

@@ -151,7 +151,8 @@ class SensorModel:
         alarm.actions.append("acknowledged")
 
     def close_alarm(self, alarm, outcome, repair, tick):
-        first_tick = self._undo_visit(alarm).first_tick if alarm.status == "closed" else tick
+        corrected = self._undo_visit(alarm) if alarm.status == "closed" else None
+        first_tick = corrected.first_tick if corrected else tick
         settled_h = [
             visit.repair.latest_h if visit.repair else visit.closed_h
             for visit in alarm.visits
@@ -159,6 +160,8 @@ class SensorModel:
         ]
         if repair and repair.latest_h <= max([alarm.first_night.first_clip_h, *settled_h]):
             raise RefusedError(f"{repair} precedes alarm {alarm.number} or its previous visit")
+        if corrected and outcome == "leak":
+            repair = repair or corrected.repair
         visit = Visit(outcome, repair, self.now_h, tick, first_tick, alarm.raised_state == "leak")
         visit.labels += self._plan_labels(alarm, visit, max(settled_h, default=-NEVER))
         alarm.visits.append(visit)

@@ -8,10 +8,11 @@ from hypothesis import strategies as st
 from maskvote.cloud.api.webhook_delivery import Webhook
 from maskvote.cloud.api.webhook_outbox import Message, Outbox
 from maskvote.cloud.dispatch import cursors
-from maskvote.cloud.dispatch.actions import get_actions
+from maskvote.cloud.dispatch.actions import Status, get_actions
 from maskvote.cloud.dispatch.event_stream import EventStream
 from maskvote.cloud.field.alarm_events import MAX_EVENT_COUNT
 from maskvote.cloud.state import commands
+from maskvote.cloud.state.sites import get_sites
 from maskvote.errors import InputError
 from tests.dispatch.dispatch_harness import DispatchCluster, format_day
 
@@ -152,3 +153,42 @@ def test_an_expired_event_is_not_reported_as_discarded(tmp_path):
 def test_a_malformed_url_is_refused(url):
     with pytest.raises(InputError, match="URL"):
         Webhook(url, None)
+
+
+def update_sites(cluster, latitude, address, material):
+    names = [sensor.name for sensor in cluster.sensors]
+    columns = ([value] * len(names) for value in (latitude, 10.0, address, material))
+    cluster.run_command(commands.UpdateSensors(names, commands.SiteColumns(*columns)))
+
+
+def test_an_alarm_that_is_closed_or_has_ended_keeps_its_site():
+    cluster = DispatchCluster()
+    for day in (1, 2, 3):
+        cluster.add_night(day, "LLL")
+    update_sites(cluster, 61.0, "Sj\u00f8gata 1", "")
+    cluster.close_alarms("0-1", repaired="now")
+    cluster.run_action(commands.AcknowledgeAlarms, "1-1")
+    for day in (4, 5):
+        cluster.add_night(day, "QQL")
+    for latitude, address in ((62.0, ""), (63.0, "Storgata 2")):
+        update_sites(cluster, latitude, address, "PE")
+    expected = {"0-1 61.0 Sj\u00f8gata 1 PE", "1-1 61.0 Sj\u00f8gata 1 PE", "2-1 63.0 Storgata 2 PE"}
+    assert set(cluster.list_cells("latitude", "address", "material", statuses=tuple(Status))) == expected
+    events = [event for event in read_page(cluster, None).events if event.group_id]
+    sites = {f"{event.alarm_id} {event.latitude} {event.address} {event.material}" for event in events}
+    assert {site.removeprefix(cluster.prefix) for site in sites} == expected
+    assert all(event.repaired for event in events if event.type == "closed")
+
+
+def test_the_former_texts_keep_their_latest_half_and_survive_a_compaction(monkeypatch):
+    monkeypatch.setattr("maskvote.cloud.state.sites.MAX_FORMER_TEXTS_SIZE_BYTES", 400)
+    monkeypatch.setattr("maskvote.cloud.state.sites.MIN_COMPACTED_SIZE_BYTES", 0)
+    cluster = DispatchCluster()
+    for index in range(12):
+        update_sites(cluster, 61.0, f"street {index:02}", "PE")
+        time_s = cluster.leader.reports.clock.get_time_s()
+        cluster.scheduler.run_for(3)
+        table = get_sites(cluster.state)
+        assert len(table.former_rows) + len(table.former_texts) <= 400
+        columns = table.list_columns(np.arange(3), np.full(3, time_s - 1, np.uint32))
+        assert columns[2:] == ([f"street {max(0, index - 1):02}"] * 3, ["PE"] * 3)

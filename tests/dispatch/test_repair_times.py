@@ -6,9 +6,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from maskvote.cloud.dispatch.closures import parse_repair_time
+from maskvote.cloud.dispatch.actions import Status
+from maskvote.cloud.dispatch.closures import format_repair_time, parse_repair_time
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import load_calendar
+from tests.dispatch.dispatch_harness import DispatchCluster, format_day
 
 MIDNIGHT_S = 1_767_225_600  # of 2026-01-01 in UTC
 NOW_S = MIDNIGHT_S + 3 * 86400
@@ -48,3 +50,28 @@ def test_any_text_is_a_past_time_or_an_input_error(prefix, text):
     with suppress(InputError):
         first_s, last_s = parse_repair_time(prefix + text, load_calendar("Europe/Oslo"), NOW_S)
         assert first_s <= min(last_s, NOW_S + 300)
+
+
+@pytest.mark.parametrize(
+    "text", ["2025-03-30", "2025-10-26", "2025-10-26 02:30", "2025-03-30 02:30", "2025-07-01 14:30", "now"]
+)
+@pytest.mark.parametrize("zone", ["Europe/Oslo", "America/New_York"])
+def test_a_listed_repair_time_can_be_entered_again(text, zone):
+    calendar = load_calendar(zone)
+    range_s = parse_repair_time(text, calendar, NOW_S)
+    assert parse_repair_time(format_repair_time(range_s, calendar), calendar, NOW_S) == range_s
+
+
+@pytest.mark.parametrize("identifier", ["0-1", "0-g1"])
+def test_closing_again_keeps_the_repair_until_the_outcome_changes(identifier):
+    cluster = DispatchCluster()
+    for day in range(1, 6):
+        cluster.add_night(day, "L")
+    cluster.close_alarms(identifier, repaired=format_day(4, 14))
+    expected = cluster.list_ranges()
+    cluster.close_alarms(identifier)
+    assert cluster.list_ranges() == expected
+    assert cluster.list_cells("repaired", statuses=tuple(Status)) == [f"0-1 {format_day(4, 14)}:00+00:00"]
+    cluster.close_alarms(identifier, outcome="unknown")
+    cluster.close_alarms(identifier)
+    assert cluster.list_cells("repaired", statuses=tuple(Status)) == ["0-1 None"]

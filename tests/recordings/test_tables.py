@@ -1,5 +1,6 @@
 import csv
 import io
+import re
 
 import pytest
 from hypothesis import given, settings
@@ -7,7 +8,13 @@ from hypothesis import strategies as st
 
 from maskvote.errors import InputError
 from maskvote.recordings import tables
-from maskvote.recordings.tables import normalize_identifier, read_table, sort_naturally, write_table
+from maskvote.recordings.tables import (
+    normalize_identifier,
+    read_table,
+    sort_naturally,
+    unescape_formula,
+    write_table,
+)
 
 NOTES = st.lists(st.sampled_from(["a", "b ", ", ", "; ", '"', "\n"])).map("".join)
 EXPECTED = {"sensor_id": ["s1", "s 2"], "district_id": ["Åby", "d2"]}
@@ -124,7 +131,8 @@ def test_written_text_is_never_a_formula(cells):
     _, row = csv.reader(io.StringIO(output.getvalue(), newline=""))
     assert row[-1] == "-1.5"
     for written, original in zip(row[:-1], cells, strict=True):
-        assert written in (original, "'" + original)
+        inner = re.sub(r"""([;\t\r\n])(?=[" ]*[-=+@])""", r"\1'", original)
+        assert written in (inner, "'" + inner)
         assert not written.lstrip().startswith(("=", "+", "-", "@"))
 
 
@@ -419,3 +427,13 @@ def test_stray_quotes_drop_no_path_with_another_suffix(tmp_path):
 def test_stray_quotes_drop_no_row_with_spaces_or_omitted_cells(tmp_path, content, required):
     with pytest.raises(InputError, match=r"line 2: .*whole rows"):
         read_bytes(tmp_path, content, required)
+
+
+@given(st.text("a1;\t\n\r=+-@'\" ,", max_size=8))
+def test_no_cell_is_a_formula_at_any_separator(text):
+    write_table(file := io.StringIO(), ["id", "comment"], [["a", text]])
+    for separator in ",;\t":
+        rows = csv.reader(io.StringIO(file.getvalue(), newline=""), delimiter=separator)
+        assert not any(cell.lstrip(" ").startswith(tuple("=+-@")) for row in rows for cell in row)
+    if not text.lstrip("'").startswith(" "):
+        assert unescape_formula(list(csv.reader(io.StringIO(file.getvalue(), newline="")))[1][1]) == text

@@ -51,7 +51,8 @@ class UpgradedCluster(RunningCluster):
         history, listed = self.run_json("alarms", "--history"), self.run_json("alarms")
         if closures := self.expected.get("closures"):
             listed = self.run_json("alarms", "--status", "closed")
-            assert [{**row, "note": ""} for row in listed] == [{**row, "note": ""} for row in closures]
+            ignored = {"note": "", "repaired": None}  # Releases up to 0.5.0 do not list the repair time.
+            assert [row | ignored for row in listed] == [row | ignored for row in closures]
         for expected in self.expected.get("alarms", []):
             assert sum(expected.items() <= row.items() for row in history) == 1
             # The fixture's nights are old, so the sensor also becomes silent, which is an alarm of its own.

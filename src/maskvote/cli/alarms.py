@@ -20,7 +20,7 @@ _NOT_CURRENT_WARNING = (
     "This list is not current: its cloud node may lack recent reports and commands; see `maskvote status`."
 )
 _OMITTED_COLUMNS = ("latitude", "longitude", "material")
-_OPTIONAL_COLUMNS = ("assignee", "work_order", "comment", "outcome", "address")
+_OPTIONAL_COLUMNS = ("assignee", "work_order", "comment", "outcome", "address", "repaired")
 _EVENT_HEADER = ("sensor_id", "sequence", "state", "start", "logged", "alarm_id", "cause", "is_current")
 _EVALUATION_HEADER = (
     *(
@@ -158,18 +158,20 @@ def run_evaluate_command(session: Session, is_csv: CsvOption = False) -> None:
             f"{point.threshold_margin:+.2f}, or {point.backstop_night_count} above "
             f"{point.backstop_margin:+.2f}" + (f" ({point.note})\n" if point.note else "\n")
         )
-        print_table(
-            _EVALUATION_HEADER,
-            [(*astuple(row)[:-1], bool(row.drift)) for row in (*view.districts, view.fleet)],
+        header = _EVALUATION_HEADER + ("staged_%",) * (view.fleet.staged_share is not None)
+        rows = (
+            (*astuple(row)[:-2], bool(row.drift), row.staged_share) for row in (*view.districts, view.fleet)
         )
+        print_table(header, [row[: len(header)] for row in rows])
     else:
         # Each row repeats what applies to the whole fleet, so the rows stay one per district.
-        names, shared = (
-            EvaluationRow.__struct_fields__,
-            (view.release, *astuple(point), *astuple(view.fleet)[1:]),
-        )
-        header = (*names, "release", *point.__struct_fields__, *(f"fleet_{name}" for name in names[1:]))
-        print_rows(header, [(*astuple(row), *shared) for row in view.districts], session.is_json, is_csv)
+        names = EvaluationRow.__struct_fields__
+        shared = (view.release, *astuple(point), *astuple(view.fleet)[1:])
+        fleet_names = (f"fleet_{name}" for name in names[1:])
+        # `staged_share` is last, so that the other columns keep their indexes.
+        header = (*names[:-1], "release", *point.__struct_fields__, *fleet_names, "staged_share")
+        cells = [(*astuple(row)[:-1], *shared, row.staged_share) for row in view.districts]
+        print_rows(header, cells, session.is_json, is_csv)
     alerts = [f"Drift in the whole fleet: {view.fleet.drift}."] * bool(view.fleet.drift)
     alerts += [
         f"Drift in {format_cell(row.district_id)}: {row.drift}." for row in view.districts if row.drift

@@ -72,7 +72,7 @@ def run_close_command(
     command = CloseAlarms(**session.get_fields(ids), outcome=outcome.value, repaired=repaired)
     message = "Closed without labels." if outcome is Outcome.UNKNOWN else "Closed and labelled."
     if outcome is Outcome.LEAK and repaired is None:
-        message += " Once it is repaired, close it again with --repaired, so that the repair is checked."
+        message += " An earlier --repaired stays. Without one, close it again once it is repaired."
     session.commit_command(command, message)
 
 

@@ -68,7 +68,7 @@ def run_show_command(
 
 
 def _print_comparison(field: "FieldComparison") -> None:
-    print(f"\nField, at {field.paired_count:,} of {field.sample_size:,} sampled sensors; % called a leak:")
+    print(f"\nField, at {field.describe_turnout()}; % called a leak:")
     groups = {"leak": field.leak, "no_leak": field.no_leak, "not labelled leak": field.alarms}
     print_table(
         ("clips", "sensors", "deployed", "staged"),

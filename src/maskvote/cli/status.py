@@ -114,8 +114,11 @@ def format_status(status: "Status") -> str:
     lines["Gateways"] = f"{states.count('up')} of {len(states)} up; {status.required_gateways} are required"
     if (radio := status.radio) is not None and any(radio.duty_cycles.values()):
         index = max(radio.duty_cycles, key=radio.duty_cycles.__getitem__)
+        busiest = f"gateway-{index} transmitted most:"
+        if radio.partial_gateway_count:  # One whose count is partial may have transmitted more.
+            busiest = "the busiest gateway transmitted at least"
         lines["Airtime"] = (
-            f"gateway-{index} transmitted most: {radio.duty_cycles[index]:.2%} of the last hour; "
+            f"{busiest} {radio.duty_cycles[index]:.2%} of the last hour; "
             f"the duty cycle is {100 * radio.gateway_duty_cycle:g}%"
         )
         if count := radio.partial_gateway_count:

@@ -209,6 +209,7 @@ def compare_releases(sample: SampleCounts) -> FieldComparison:
         lowest_accuracy_change=max(lowest, key=compute_possible_loss) if len(lowest) == 2 else None,
         highest_accuracy_change=max(highest, key=attrgetter("points")) if len(highest) == 2 else None,
         is_alarm_change_disputed=_is_alarm_increase(limited) != _is_alarm_increase(whole),
+        capped_count=whole.sample_size - limited.sample_size,
     )
 
 
@@ -284,7 +285,7 @@ def _explain_doubt(comparison: FieldComparison) -> str:
 def assess_stage(comparison: FieldComparison, is_last: bool, has_settled: bool) -> Assessment:
     """`has_settled`: every reachable sensor of the sample has had the time to report."""
     accuracy, alarms = comparison.accuracy_change, comparison.alarm_change
-    turnout = f"{comparison.paired_count:,} of {comparison.sample_size:,} sampled sensors have reported"
+    turnout = f"{comparison.describe_turnout()} have reported"
     if not has_turnout(comparison, MIN_TURNOUT if has_settled else FULL_TURNOUT):
         return Assessment(None, turnout)
     can_liars_own_leaks = (comparison.leak_holder_percent or 0) <= 100 * LIAR_SHARE

@@ -74,7 +74,8 @@ class FieldComparison(msgspec.Struct, frozen=True):
     sensors, as many as could be lying. These four are None in a verdict of maskvote 0.4.0.
 
     With `is_alarm_change_disputed`, the sample shows a rise beyond the limit only with the cap on large
-    districts, which raises the share of any liars in the small ones, or only without it.
+    districts, which raises the share of any liars in the small ones, or only without it. That cap omits
+    `capped_count` sampled sensors from `sample_size`.
     """
 
     sample_size: int
@@ -89,6 +90,15 @@ class FieldComparison(msgspec.Struct, frozen=True):
     leak_holder_percent: float | None = None
     highest_accuracy_change: RobustChange | None = None
     is_alarm_change_disputed: bool = False
+    capped_count: int = 0
+
+    def describe_turnout(self) -> str:
+        """Return a noun phrase with the counts."""
+        text = f"{self.paired_count:,} of {self.sample_size:,} sampled sensors"
+        if not self.capped_count:
+            return text
+        total_count = self.sample_size + self.capped_count
+        return f"{text} (the sample has {total_count:,} before the cap on large districts)"
 
 
 class StageVerdict(msgspec.Struct, frozen=True):

@@ -60,7 +60,7 @@ def read_manifest(
     """Read the `path` column and the named ones; no clip is opened."""
     table, directory = read_table(path, ["path", *required], optional, allow_empty, nullable), path.parent
     table.columns["path"] = [  # The output of `predict` escapes a path such as +4670/a.wav.
-        cell if cell[0] != "'" or os.path.lexists(directory / cell) else unescape_formula(cell)
+        cell if "'" not in cell or os.path.lexists(directory / cell) else unescape_formula(cell)
         for cell in table.columns["path"]
     ]
     return Manifest(table, [_resolve_path(table, directory, row_index) for row_index in range(len(table))])

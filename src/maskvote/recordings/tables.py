@@ -22,6 +22,11 @@ MAX_IDENTIFIER_LENGTH = 200
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 _FORMULA_CELL = re.compile(f"\0'* *[{re.escape(''.join(_FORMULA_PREFIXES))}]")
+# A spreadsheet that splits at semicolons or tabs ignores the quotes of a comma-separated cell, so it can
+# start a cell, or a row, after any of these characters.
+_INNER_SEPARATOR = re.compile(r"[;\t\r\n]")
+_INNER_FORMULA = re.compile(rf"""(?<={_INNER_SEPARATOR.pattern})(?=['" ]*[=+@-])""")
+_ESCAPED_INNER_FORMULA = re.compile(rf"""(?<={_INNER_SEPARATOR.pattern})'(?=['" ]*[=+@-])""")
 _WRITE_BATCH_ROW_COUNT = 1024
 _TERMINAL_CONTROL = re.compile(r"[\x01-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f]")  # all but tabs and line breaks
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
@@ -368,17 +373,22 @@ def _escape_formula(value: object) -> object:
     if not isinstance(value, str):
         return value
     text = _TERMINAL_CONTROL.sub(lambda match: ascii(match[0])[1:-1], value)
+    text = _INNER_FORMULA.sub("'", text)
     return f"'{text}" if text.lstrip("'").lstrip(" ").startswith(_FORMULA_PREFIXES) else text
 
 
 def unescape_formula(cell: str) -> str:
-    """Remove the apostrophe that `write_table` puts before a string such as +4670."""
+    """Remove the apostrophes that `write_table` puts into a string such as +4670 or a;=b."""
+    if "'" not in cell:
+        return cell
+    cell = _ESCAPED_INNER_FORMULA.sub("", cell)
     return cell[1:] if cell.startswith("'") and cell.lstrip("'").startswith(_FORMULA_PREFIXES) else cell
 
 
 def write_table(file: TextIO, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Write CSV. A string that a spreadsheet would evaluate gets a leading apostrophe; numbers do not.
 
+    So does such a part of a string after a semicolon, a tab or a line break.
     A control character that a terminal would interpret is written as its escape sequence.
     """
     plain = csv.writer(file, lineterminator="\n")
@@ -387,10 +397,10 @@ def write_table(file: TextIO, header: Sequence[str], rows: Iterable[Sequence[obj
     remaining = iter(rows)
     while batch := list(islice(remaining, _WRITE_BATCH_ROW_COUNT)):
         text = "\0".join(["", *[value for row in batch for value in row if isinstance(value, str)]])
-        if "\r" not in text and not _FORMULA_CELL.search(text) and not _TERMINAL_CONTROL.search(text):
+        if not any(pattern.search(text) for pattern in (_INNER_SEPARATOR, _FORMULA_CELL, _TERMINAL_CONTROL)):
             plain.writerows(batch)
             continue
         for row in batch:
-            # The csv module does not quote a carriage return unless it is part of the line terminator.
-            needs_quotes = any(isinstance(value, str) and "\r" in value for value in row)
+            # The csv module quotes only for its own delimiter and line terminator.
+            needs_quotes = any(isinstance(value, str) and _INNER_SEPARATOR.search(value) for value in row)
             (quoted if needs_quotes else plain).writerow(map(_escape_formula, row))

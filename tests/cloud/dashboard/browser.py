@@ -31,11 +31,11 @@ needs_chromium = pytest.mark.skipif(CHROMIUM is None, reason="no Chromium on PAT
 
 
 @contextmanager
-def open_page():
+def open_page(**options):
     """The page records its `requested_urls`, and its errors and dialogs as `problems`."""
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=CHROMIUM, args=CHROMIUM_FLAGS)
-        page = browser.new_page()
+        page = browser.new_page(**options)
         page.set_default_timeout(TIMEOUT_MS)
         page.requested_urls, page.problems = set(), []
         page.on("request", lambda request: page.requested_urls.add(request.url))
@@ -61,7 +61,7 @@ def read_figures(page, section_id):
 def download_csv(page, section_id):
     with page.expect_download() as download:
         page.click(f"#{section_id} a[download]")
-    return download.value.path().read_text(encoding="utf-8")
+    return download.value.path().read_text(encoding="utf-8-sig")
 
 
 def wait_for_banner(page, label, text=""):

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from maskvote.cli.status import format_status
 from maskvote.cloud.api.dashboard.page import render_dashboard
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.field.stage_monitor import TIMEOUT_SLEEP_COUNT
@@ -19,7 +20,19 @@ def render_page(**status_fields):
 
 def test_the_page_shows_the_highest_measured_duty_cycle_against_its_limit():
     radio = replace(create_overview().status.radio, duty_cycles={3: 0.0088, 5: 0.012}, gateway_duty_cycle=0.1)
-    assert "(gateway-5), last hour</span><b>1.20% of 10%" in render_page(radio=radio)
+    complete = replace(radio, partial_gateway_count=0)
+    assert "(gateway-5), last hour</span><b>1.20% of 10%" in render_page(radio=complete)
+
+
+def test_after_a_restart_no_gateway_is_named_as_the_busiest():
+    status = build_status(AlarmCluster().leader)
+    radio = replace(
+        status.radio, duty_cycles={0: 0.0, 1: 0.012}, partial_gateway_count=1, partial_gateways=[0]
+    )
+    text = render_page(radio=radio, gateways=status.gateways)
+    assert "busiest gateway, last hour</span><b>at least 1.20%" in text and "Restart any" not in text
+    assert "Restart any" in render_page(radio=radio, gateways=[replace(status.gateways[0], state="down")])
+    assert "the busiest gateway transmitted at least 1.20%" in format_status(replace(status, radio=radio))
 
 
 @pytest.mark.parametrize(("count", "prefix"), [(3, "3 ("), (40, "40 (including ")])

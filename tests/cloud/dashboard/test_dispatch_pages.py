@@ -1,6 +1,7 @@
 """The alarm map, the ranked list, the actions and a sensor's page, on real nodes in headless Chromium."""
 
 import base64
+import codecs
 import csv
 import hashlib
 import http.client
@@ -60,11 +61,11 @@ def cluster(tmp_path, monkeypatch):
 
 
 @contextmanager
-def open_dashboard(cluster, role, settings=None):
+def open_dashboard(cluster, role, settings=None, **options):
     directory = cluster.directory.parent / role
     cluster.run("operators", "issue", role, "-o", directory, "--role", role)
     relay = relay_module.DashboardRelay(ApiClient(directory / "operator.toml", 60), 0, settings)
-    with serve_requests(relay), browser.open_page() as page:
+    with serve_requests(relay), browser.open_page(**options) as page:
         page.goto(relay.url)
         yield page, relay
 
@@ -72,6 +73,11 @@ def open_dashboard(cluster, role, settings=None):
 def read_alarms(page):
     """Return each alarm's cells by its ID."""
     return {row[0]: row for row in read_table(page, "alarm-table") if len(row) > 1}
+
+
+def select_first_marker(page):
+    page.locator("#map path").first.click()
+    page.locator(".leaflet-popup").get_by_role("button", name="Select").click()
 
 
 def run_action(page, identifier, button, expected="done"):
@@ -92,8 +98,9 @@ def test_a_dispatcher_takes_an_alarm_from_the_map_to_a_label(cluster):
         assert page.locator("#map path").count() == 3 and "position: 1." in page.inner_text("#map-note")
         browser.assert_layout_is_readable(page)
 
-        page.locator("#map path").first.click()
+        page.locator("#map path").first.hover()
         assert page.inner_text(".leaflet-tooltip") == f"s1-0-1, {SCRIPT}, leak"
+        select_first_marker(page)
         page.fill("#action-form [name=comment]", TEMPLATE)
         cluster.run("alarms", "acknowledge", "s2-0-1")
         page.locator("[data-alarm='s2-0-1']", has_text="acknowledged").wait_for()
@@ -241,7 +248,7 @@ def test_the_page_shows_its_selection_results_and_filters(cluster):
     with open_dashboard(cluster, "dispatcher") as (page, relay):
         # The list is below the viewport, and the selection pins the action bar.
         page.set_viewport_size({"width": 1280, "height": 700})
-        page.locator("#map path").first.click()
+        select_first_marker(page)
         assert is_uncovered(page, "#alarm-table input[value='s1-0-1']")
         page.fill("#action-form [name=comment]", "x" * 501)
         run_action(page, "s1-0-1", "Acknowledge", "The comment has 501 characters, but may have at most 500.")
@@ -256,7 +263,7 @@ def test_the_page_shows_its_selection_results_and_filters(cluster):
         page.fill("#filters [name=sensor]", "s0-0-1")
         with page.expect_navigation():
             page.get_by_role("button", name="Filter").click()
-        assert (list(read_alarms(page)), page.input_value("#filters [name=sensor]")) == (["s0-0-1"], "s0-0")
+        assert (list(read_alarms(page)), page.input_value("#filters [name=sensor]")) == (["s0-0-1"], "s0-0-1")
         page.go_back()
         assert (len(read_alarms(page)), page.input_value("#filters [name=sensor]")) == (4, "")
         is_selected = page.inner_text("#selection") == "1 selected"
@@ -270,6 +277,35 @@ def test_the_page_shows_its_selection_results_and_filters(cluster):
         assert page.title() == "maskvote: no alarm list" and "'s9-9-1'" in page.inner_text(
             "#alarms .critical"
         )
+
+
+@needs_chromium
+def test_a_phone_acts_only_on_what_it_names_and_keeps_the_repair(cluster):
+    phone = {"viewport": {"width": 390, "height": 800}, "has_touch": True, "is_mobile": True}
+    with open_dashboard(cluster, "dispatcher", **phone) as (page, relay):
+        page.locator("#map path").first.tap()
+        assert page.inner_text(".leaflet-popup bdi") == f"s1-0-1, {SCRIPT}, leak"
+        page.check("#alarm-table input[value='s2-0-1']")
+        assert (page.inner_text("#selection"), page.inner_text("#selected-ids")) == ("1 selected", "s2-0-1")
+        cluster.run("alarms", "close", "s2-0-1", "--outcome", "leak", "--repaired", "today")
+        page.locator("#action-result", has_text="no longer selected: s2-0-1").wait_for()
+        (closed,) = cluster.run_json("alarms", "--status", "closed")
+
+        page.goto(f"{relay.url}?sensor=s2-0-1")
+        page.select_option("[name=outcome]", "leak")
+        page.fill("#action-form [name=comment]", "Sj\u00f8gata;=1+1;x")
+        run_action(page, "s2-0-1", "Close")
+        assert read_alarms(page)["s2-0-1"][4] == f"closed: leak, repaired {closed['repaired']}"
+        data = relay.fetch_download("alarms", {"id": "s2-0-1"})
+        assert data.startswith(codecs.BOM_UTF8) and '"Sj\u00f8gata;\'=1+1;x"'.encode() in data
+
+        for group_id in ("s0-0-g1", "s0-1-g1"):
+            page.goto(f"{relay.url}?sensor={group_id}")
+            assert sorted(read_alarms(page)) == ["s0-0-1", "s0-1-1"]
+        assert len(browser.download_csv(page, "alarms").splitlines()) == 3
+        for unknown_id in ("s0-0-7", "s0-0-g7", "s0-0-s1"):
+            page.goto(f"{relay.url}?sensor={unknown_id}")
+            assert f"no alarm or group has the ID '{unknown_id}'" in page.inner_text("#alarms .critical")
 
 
 def test_no_line_joins_nights_across_a_gap():

@@ -85,10 +85,12 @@ def test_dashboard_follows_commands(cluster, page, tmp_path):
     latest = read_table(page, "versions")[0]
     assert (latest[2], *latest[-2:]) == ("rollback to 1", accuracy, "deployed")
     assert read_figures(page, "labels")["Sensors with a leak label"] == "1"
-    shown_s = float(page.locator("#radio b").nth(1).inner_text().removesuffix(" of 600 s"))
+    shown_s = float(
+        page.locator("#radio b").nth(1).inner_text().removeprefix("at least ").removesuffix(" of 600 s")
+    )
     assert 0 < round(airtime_s, 2) <= shown_s < 3 * airtime_s
     for name in ("alarms", "suspects"):
-        assert fetch_url(f"{relay_url}?download={name}") == (200, cluster.run(name, "--csv"))
+        assert fetch_url(f"{relay_url}?download={name}") == (200, "\ufeff" + cluster.run(name, "--csv"))
 
 
 @needs_chromium

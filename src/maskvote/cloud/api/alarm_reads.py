@@ -1,6 +1,7 @@
 """The API's GET handlers for the alarms. They need no quorum."""
 
 import asyncio
+import dataclasses
 import threading
 from collections.abc import Iterator
 from enum import IntEnum
@@ -19,6 +20,8 @@ from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.dispatch import geojson
 from maskvote.cloud.dispatch.actions import Status
 from maskvote.cloud.dispatch.alarm_list import AlarmFilter, AlarmList
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
+from maskvote.cloud.dispatch.targets import find_named_key
 from maskvote.cloud.field import views
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.state.commands import DEFAULT_GROUP_RADIUS_M, MAX_GROUP_RADIUS_M
@@ -27,7 +30,7 @@ from maskvote.field.nights import AlarmState
 from maskvote.recordings.tables import normalize_identifier
 
 HISTORY_PARAMETERS = (*PAGE_PARAMETERS, "district", "sensor")
-FILTER_PARAMETERS = ("district", "sensor", "state", "status", "assignee", "group_radius_m")
+FILTER_PARAMETERS = ("district", "sensor", "id", "state", "status", "assignee", "group_radius_m")
 ALARM_PARAMETERS = (*PAGE_PARAMETERS, *FILTER_PARAMETERS)
 
 MemberT = TypeVar("MemberT", bound=IntEnum)
@@ -51,6 +54,8 @@ class AlarmReader:
         snapshot = await self._field.wait_for_alarms(request)
         page, selection = parse_page_request(request), await self._parse_filter(request)
         radius_m = parse_group_radius_m(request)
+        if "id" in request.query:
+            selection = await self._add_id_filter(selection, request.query["id"], snapshot, radius_m)
 
         def build_page() -> Page[views.Alarms]:
             alarms = AlarmList(snapshot, radius_m, selection.has_closed_alarms, selection.sensor)
@@ -87,6 +92,20 @@ class AlarmReader:
             return Page(*history.read_page(is_selected, page))
 
         return await asyncio.to_thread(build_page)
+
+    async def _add_id_filter(
+        self, selection: AlarmFilter, text: str, snapshot: DispatchSnapshot, radius_m: int
+    ) -> AlarmFilter:
+        """Without `statuses`, an alarm's ID also finds a closed alarm."""
+        await prepare_sensor_indexes(self._node.state)
+        (id_,) = self._node.dispatch.parse_ids([text])
+        key = await asyncio.to_thread(find_named_key, snapshot, id_, radius_m)
+        if id_.parsed.is_group:
+            return dataclasses.replace(selection, group_key=key)
+        sensor = id_.sensor if selection.sensor is None else selection.sensor
+        return dataclasses.replace(
+            selection, key=key, sensor=sensor, statuses=selection.statuses or tuple(Status)
+        )
 
     async def _parse_filter(self, request: web.Request) -> AlarmFilter:
         query, state = request.query, self._node.state

@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 from maskvote.cloud.dispatch import alarm_keys, cursors, views
 from maskvote.cloud.dispatch.actions import ActionKind
 from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, SILENCE_BIT, Keys
+from maskvote.cloud.dispatch.closures import format_repair_time
+from maskvote.cloud.dispatch.groups import find_stop_times_s
 from maskvote.cloud.dispatch.linked_alarms import find_linked_groups
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.field.alarm_events import AlarmEvent, Cause
@@ -18,6 +20,7 @@ from maskvote.cloud.field.event_index import (
     count_earlier_equals,
     get_key_sensors,
 )
+from maskvote.field.night_calendar import load_calendar
 from maskvote.field.nights import AlarmState, get_score_margin
 from maskvote.protocol.field_messages import MAX_TIME_S, Rows
 
@@ -130,11 +133,12 @@ class EventStream:
         order, positions = order[is_selected], positions[is_selected]
         columns = listed.keys, listed.restore_indexes, listed.sequences, listed.times_s, listed.sources
         names, sensors, events = snapshot.field.sensor_names, listed.keys[order] >> SENSOR_SHIFT, []
+        stops_s = find_stop_times_s(snapshot.select_sensors(sensors), listed.keys[order])
         for (key, restore_index, sequence, time_s, source), group, district, site, cursor in zip(
             np.column_stack([column[order] for column in columns]).tolist(),
             np.column_stack(find_linked_groups(snapshot, listed.keys[order], radius_m)).tolist(),
             self._districts[sensors].tolist(),
-            zip(*snapshot.sites.list_columns(sensors), strict=True),
+            zip(*snapshot.sites.list_columns(sensors, stops_s), strict=True),
             cursors.encode_cursors(self._index.take_digests, positions + 1),
             strict=True,
         ):
@@ -164,6 +168,8 @@ class EventStream:
             action = self._snapshot.actions.read_action(~source)
             names = ("operator", "assignee", "work_order", "comment", "outcome")
             fields = {name: getattr(action.details, name) for name in names}
+            calendar = load_calendar(self._snapshot.field.policy.time_zone)
+            fields["repaired"] = format_repair_time(action.details.repair_range_s, calendar)
             return ActionKind(action.kind).name.lower(), action.entry, fields
         change = AlarmEvent._make(changes[source].item())
         fields = {

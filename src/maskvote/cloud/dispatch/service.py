@@ -8,7 +8,7 @@ from msgspec import UNSET
 
 from maskvote.cloud.commands.fleet import find_sensors
 from maskvote.cloud.dispatch.actions import ActionKind, get_actions
-from maskvote.cloud.dispatch.alarm_keys import format_key, parse_id
+from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, format_key, parse_id
 from maskvote.cloud.dispatch.closures import parse_repair_time
 from maskvote.cloud.dispatch.facts import AlarmFacts
 from maskvote.cloud.dispatch.records import AlarmRecords
@@ -81,9 +81,9 @@ class DispatchService:
             if command.outcome != "leak":
                 raise InputError(f"repaired is given, but outcome is {command.outcome}; expected leak")
             repair_range_s = parse_repair_time(command.repaired, calendar, now_s)
-        ids, snapshot, seen, expected = self._parse_ids(command.alarm_ids), self.take_snapshot(), None, []
+        ids, snapshot, seen, expected = self.parse_ids(command.alarm_ids), self.take_snapshot(), None, []
         if command.expected_revisions is not UNSET:
-            seen = self._parse_ids(list(command.expected_revisions))
+            seen = self.parse_ids(list(command.expected_revisions))
             expected = [
                 ExpectedRevision(id_.text, id_.key, command.expected_revisions[id_.text]) for id_ in seen
             ]
@@ -96,7 +96,7 @@ class DispatchService:
             lambda: find_targets(snapshot, command, ids, repair_s, seen),
         )
 
-    def _parse_ids(self, texts: list[str]) -> list[NamedAlarm]:
+    def parse_ids(self, texts: list[str]) -> list[NamedAlarm]:
         parsed_ids = list(map(parse_id, texts))
         sensors = find_sensors(self._state, [normalize_identifier(id_.sensor_id) for id_ in parsed_ids])
         return list(map(NamedAlarm, texts, sensors.tolist(), parsed_ids))
@@ -148,4 +148,10 @@ class DispatchService:
             except InputError as error:
                 alarm_id = format_key(self._state.sensor_names, previous.key, alarm.events[0].restore_index)
                 raise InputError(f"alarm {alarm_id!r} {error}") from error
+        if isinstance(context.command, CloseAlarms):
+            # Times have whole seconds, and a closure must follow an update of its site in the same second.
+            sensors = np.array(list(facts), np.int64) >> SENSOR_SHIFT
+            delays_s = get_sites(self._state).find_changed_sensors(sensors, context.now_s).tolist()
+            pairs = zip(actions, delays_s, strict=True)
+            actions = [action._replace(time_s=action.time_s + delay_s) for action, delay_s in pairs]
         return self.records.build_parts(actions)

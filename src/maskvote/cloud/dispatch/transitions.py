@@ -87,10 +87,14 @@ def _close_alarm(context: CommandContext, command: CloseAlarms, action: Action, 
         raise InputError(
             f"is a silence, which has no clips to label {command.outcome}; use the outcome unknown"
         )
+    repair_range_s = context.repair_range_s
     if action.status is Status.CLOSED and action.details.closures:
+        if command.outcome == "leak":  # A correction keeps what it omits, as it does with the texts.
+            repair_range_s = repair_range_s or action.details.repair_range_s
         action = _undo_closure(action)
-    repair_range_s, min_label_s = context.repair_range_s, action.details.min_label_s
-    if repair_range_s is not None and repair_range_s[1] <= (earliest_s := max(facts.start_s, min_label_s)):
+    min_label_s = action.details.min_label_s
+    earliest_s = max(facts.start_s, min_label_s)
+    if context.repair_range_s is not None and context.repair_range_s[1] <= earliest_s:
         advice = "; if its earlier visit was entered wrongly, `maskvote alarms reopen` undoes that closure"
         raise InputError(
             f"has lasted since {format_time(earliest_s)}, but repaired = {command.repaired!r} is not later"

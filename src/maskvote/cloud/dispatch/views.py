@@ -26,7 +26,8 @@ class Event(msgspec.Struct, frozen=True, gc=False):
     """`sequence` ascends within an alarm, with gaps. The stream continues after this event from `cursor`.
 
     A change of state has `start_s`, `cause` and `score`, and an action the fields from `operator` to
-    `outcome`. The district, the group, the site and `incarnation` are those at the time of the request.
+    `repaired`. The district, the group and `incarnation` are those at the time of the request. The site is
+    the alarm's, which stays as it was when the alarm ended or was closed.
     """
 
     id: str
@@ -51,6 +52,7 @@ class Event(msgspec.Struct, frozen=True, gc=False):
     work_order: str = ""
     comment: str = ""
     outcome: str | None = None
+    repaired: str | None = None
 
 
 class EventPage(msgspec.Struct, frozen=True):

@@ -9,7 +9,7 @@ from maskvote.time_format import format_time
 ALARM_COLUMNS = (
     *("sensor_id", "district_id", "state", "start", "nights", "score", "label", "note"),
     *("alarm_id", "is_current", "group_id", "status", "assignee", "work_order", "comment", "outcome"),
-    *("latitude", "longitude", "address", "material"),
+    *("latitude", "longitude", "address", "material", "repaired"),
 )
 
 
@@ -19,6 +19,7 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
     `score` is the latest night's margin over the release's per-clip threshold. `label` is what a crew has
     found since the start. `night_count` nights since then have clips, or for a silent sensor lack them.
     An alarm in the state "clear" has ended, and still awaits its crew's outcome. A silence has no `group_id`.
+    `repaired` is the closure's date or time of repair, in the cluster's time zone.
     `revision` changes with each action on the alarm; see a command's `expected_revisions`.
     """
 
@@ -42,6 +43,7 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
     longitude: float | None
     address: str
     material: str
+    repaired: str | None = None
     revision: int = 0
 
 
@@ -50,8 +52,9 @@ class Alarms(msgspec.Struct, frozen=True):
 
     Sensors detect with version 0 until `has_release` is true. No gateway of `unreported_districts` has sent
     its reports since this node started. Unless `is_current`, this node may lack reports or commands.
-    `release_share` of the sensors are known to hold the release. No gateway of `disconnected_districts`
-    reaches this node, so their rows are not current. `time_zone` is the cluster's.
+    `release_share` of the sensors are known to hold the deployed release, and `staged_share` the staged one.
+    No gateway of `disconnected_districts` reaches this node, so their rows are not current. `time_zone` is
+    the cluster's.
     """
 
     time_s: float
@@ -68,6 +71,7 @@ class Alarms(msgspec.Struct, frozen=True):
     release_share: float | None = None
     disconnected_districts: list[str] = []
     time_zone: str = "UTC"
+    staged_share: float | None = None
 
 
 def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:
@@ -95,6 +99,7 @@ class EvaluationRow(msgspec.Struct, frozen=True):
     The accuracy is on their `clip_count` labelled clips that no vote can have used. `alarm_rate` is the share
     of sensors with an open leak alarm, and `new_alarms_per_1000` the last week's new ones per night, true or
     false. `uncertain_rate` is the share of reporting sensors whose latest night is uncertain.
+    `release_share` of the sensors hold the deployed release, and `staged_share` the staged one, if any.
     """
 
     district_id: str
@@ -111,6 +116,7 @@ class EvaluationRow(msgspec.Struct, frozen=True):
     leak_count: int
     silent_count: int
     drift: str
+    staged_share: float | None = None
 
 
 class OperatingPointView(msgspec.Struct, frozen=True):

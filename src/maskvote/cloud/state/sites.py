@@ -1,7 +1,7 @@
 """Where each sensor is installed: fixed-width rows by sensor index, and a heap of their texts.
 
 An update overwrites its rows and appends its texts, so the log replicates only those bytes.
-It also appends the positions that it replaces, since an alarm that has ended stays where it was.
+It also appends the positions and texts that it replaces, since an alarm that has ended stays where it was.
 """
 
 from collections.abc import Mapping
@@ -21,6 +21,7 @@ from maskvote.recordings.coordinates import find_position_problem
 from maskvote.recordings.tables import CONTROL_CHARACTER
 
 ROWS_PART, TEXTS_PART, MOVES_PART = "site_rows1", "site_texts1", "site_moves1"
+FORMER_ROWS_PART, FORMER_TEXTS_PART = "site_former_rows1", "site_former_texts1"
 UNITS_PER_DEGREE = 10**7
 MAX_TEXTS_SIZE_BYTES = 96 * 2**20  # With 2,000,000 sensors, the genesis entry then still fits its limit.
 MIN_COMPACTED_SIZE_BYTES = 2**16
@@ -30,6 +31,9 @@ SITE_ROW = np.dtype([("latitude", "<i4"), ("longitude", "<i4"), *((name, "<i8") 
 # The sensor had this position until `moved_s`.
 MOVE_ROW = np.dtype([("sensor", "<u4"), ("moved_s", "<u4"), ("latitude", "<i4"), ("longitude", "<i4")])
 MAX_MOVE_COUNT = 2**21  # 32 MiB. Beyond it, only the latest half remains.
+# The sensor had the next `size_bytes` of the former texts in that of TEXT_COLUMNS until `moved_s`.
+FORMER_TEXT_ROW = np.dtype([("sensor", "<u4"), ("moved_s", "<u4"), ("column", "<u2"), ("size_bytes", "<u2")])
+MAX_FORMER_TEXTS_SIZE_BYTES = 32 * 2**20  # with their rows. Beyond it, only the latest half remains.
 
 
 class SiteLists(NamedTuple):
@@ -39,13 +43,36 @@ class SiteLists(NamedTuple):
     materials: list[str]
 
 
+class _ChangeIndex:
+    """Finds rows, which have `sensor` and `moved_s`, by sensor and time."""
+
+    def __init__(self, rows: Rows, indexes: NDArray[np.intp]) -> None:
+        """It covers only the rows with these ascending `indexes`."""
+        keys = rows["sensor"][indexes].astype(np.uint64) << 32 | rows["moved_s"][indexes]
+        order = np.argsort(keys, kind="stable")
+        self._keys, self._indexes = (
+            np.append(keys[order], np.uint64(2**64 - 1)),
+            np.append(indexes[order], -1),
+        )
+
+    def find_rows(self, sensors: NDArray[np.integer], times_s: NDArray[np.uint32]) -> NDArray[np.intp]:
+        """Return the index of each sensor's first change from that time on, or -1."""
+        positions = self._keys.searchsorted(sensors.astype(np.uint64) << 32 | times_s)
+        return np.where(self._keys[positions] >> 32 == sensors, self._indexes[positions], -1)
+
+
 @dataclass(frozen=True)
 class SiteTable:
-    """`data` has a SITE_ROW for the first sensors. The others have no site. `moves` has MOVE_ROWs."""
+    """`data` has a SITE_ROW for the first sensors. The others have no site.
+
+    `moves` has MOVE_ROWs, and `former_rows` has FORMER_TEXT_ROWs.
+    """
 
     data: bytes = b""
     texts: bytes = b""
     moves: bytes = b""
+    former_rows: bytes = b""
+    former_texts: bytes = b""
 
     def take_rows(self, sensors: NDArray[np.integer]) -> Rows:
         held, rows = np.frombuffer(self.data, SITE_ROW), np.zeros(len(sensors), SITE_ROW)
@@ -53,12 +80,21 @@ class SiteTable:
         return rows
 
     @cached_property
-    def _sorted_moves(self) -> tuple[NDArray[np.uint64], Rows]:
-        """Each move's sensor << 32 | moved_s, in ascending order, and its row."""
+    def _move_index(self) -> _ChangeIndex:
         moves = np.frombuffer(self.moves, MOVE_ROW)
-        keys = moves["sensor"].astype(np.uint64) << 32 | moves["moved_s"]
-        order = np.argsort(keys, kind="stable")
-        return keys[order], moves.take(order)
+        return _ChangeIndex(moves, np.arange(len(moves)))
+
+    @cached_property
+    def _former_text_indexes(self) -> list[_ChangeIndex]:
+        """One for each of TEXT_COLUMNS."""
+        rows = np.frombuffer(self.former_rows, FORMER_TEXT_ROW)
+        return [_ChangeIndex(rows, np.flatnonzero(rows["column"] == i)) for i in range(len(TEXT_COLUMNS))]
+
+    @cached_property
+    def _former_text_offsets(self) -> NDArray[np.int64]:
+        return np.append(
+            0, np.frombuffer(self.former_rows, FORMER_TEXT_ROW)["size_bytes"].cumsum(dtype=np.int64)
+        )
 
     def get_degrees(
         self, sensors: NDArray[np.integer], times_s: NDArray[np.uint32] | None = None
@@ -66,10 +102,8 @@ class SiteTable:
         """Return float64[2, n] with the latitudes and longitudes now or at `times_s`; NaN if unknown."""
         rows = self.take_rows(sensors)
         if times_s is not None and self.moves:
-            keys, moves = self._sorted_moves
-            indexes = keys.searchsorted(sensors.astype(np.uint64) << 32 | times_s)
-            moves = moves.take(indexes, mode="clip")
-            is_moved = (indexes < len(keys)) & (moves["sensor"] == sensors)
+            indexes = self._move_index.find_rows(sensors, times_s)
+            moves, is_moved = np.frombuffer(self.moves, MOVE_ROW).take(indexes), indexes >= 0
             for name in ("latitude", "longitude"):
                 rows[name][is_moved] = moves[name][is_moved]
         units = np.stack([rows["latitude"], rows["longitude"]])
@@ -84,14 +118,27 @@ class SiteTable:
             :, is_known
         ] / UNITS_PER_DEGREE
 
-    def list_columns(self, sensors: NDArray[np.integer]) -> SiteLists:
-        rows, degrees, texts = self.take_rows(sensors), self.get_degrees(sensors), self.texts
+    def list_columns(
+        self, sensors: NDArray[np.integer], times_s: NDArray[np.uint32] | None = None
+    ) -> SiteLists:
+        """Return the sites now or at `times_s`. A value that was unknown then is the first later one."""
+        rows, degrees = self.take_rows(sensors), self.get_degrees(sensors, times_s)
         latitudes, longitudes = np.where(np.isnan(degrees), np.array(None), degrees).tolist()
-        addresses, materials = (
-            [texts[text >> 16 : (text >> 16) + (text & 0xFFFF)].decode() for text in rows[name].tolist()]
-            for name in TEXT_COLUMNS
-        )
-        return SiteLists(latitudes, longitudes, addresses, materials)
+        columns = [list(map(bytes.decode, _read_texts(self.texts, rows[name]))) for name in TEXT_COLUMNS]
+        if times_s is not None and self.former_rows:
+            offsets = self._former_text_offsets
+            for texts, index in zip(columns, self._former_text_indexes, strict=True):
+                found = index.find_rows(sensors, times_s)
+                for position in np.flatnonzero(found >= 0).tolist():
+                    row = found[position]
+                    texts[position] = self.former_texts[offsets[row] : offsets[row + 1]].decode()
+        return SiteLists(latitudes, longitudes, *columns)
+
+    def find_changed_sensors(self, sensors: NDArray[np.integer], time_s: int) -> NDArray[np.bool_]:
+        """Return whether an update has replaced a known value of each sensor from `time_s` on."""
+        times_s = np.full(len(sensors), time_s, np.uint32)
+        indexes = self._move_index, *self._former_text_indexes
+        return np.asarray(np.any([index.find_rows(sensors, times_s) >= 0 for index in indexes], axis=0))
 
     def build_parts(self, sensors: NDArray[np.integer], columns: SiteColumns) -> dict[str, bytes]:
         """Return the changed parts. Element i of each column belongs to `sensors[i]`."""
@@ -126,25 +173,60 @@ class SiteTable:
 def get_sites(state: ClusterState) -> SiteTable:
     if not state.log.has_part(ROWS_PART):
         return SiteTable()
-    names = list(filter(state.log.has_part, (ROWS_PART, TEXTS_PART, MOVES_PART)))
-    return state.compute_cached("sites", names, lambda: SiteTable(*map(state.log.get_part, names)))
+    log, names = state.log, (ROWS_PART, TEXTS_PART, MOVES_PART, FORMER_ROWS_PART, FORMER_TEXTS_PART)
+    return state.compute_cached(
+        "sites",
+        list(filter(log.has_part, names)),
+        lambda: SiteTable(*(log.get_part(name) if log.has_part(name) else b"" for name in names)),
+    )
 
 
 def record_moves(state: ClusterState, parts: Mapping[str, object], now_s: float) -> dict[str, object]:
-    """Return the part that keeps the known positions which `parts` replace."""
-    if not isinstance(data := parts.get(ROWS_PART), bytes):
+    """Return the parts that keep the known positions and texts which `parts` replace."""
+    data, texts = parts.get(ROWS_PART), parts.get(TEXTS_PART)
+    if not (isinstance(data, bytes) and isinstance(texts, bytes)):
         return {}
-    table = get_sites(state)
+    table, time_s = get_sites(state), limit_time_s(now_s)
     held = np.frombuffer(table.data, SITE_ROW)
     changed = np.frombuffer(data, SITE_ROW, len(held))
+    return _record_positions(table, changed, time_s) | _record_texts(table, changed, texts, time_s)
+
+
+def _record_positions(table: SiteTable, changed: Rows, time_s: int) -> dict[str, object]:
+    held = np.frombuffer(table.data, SITE_ROW)
     is_moved = (held["latitude"] != changed["latitude"]) | (held["longitude"] != changed["longitude"])
     sensors = np.flatnonzero(is_moved & (held["latitude"] | held["longitude"] != 0))
     moves = np.zeros(len(sensors), MOVE_ROW)
-    moves["sensor"], moves["moved_s"] = sensors, limit_time_s(now_s)
+    moves["sensor"], moves["moved_s"] = sensors, time_s
     moves["latitude"], moves["longitude"] = held["latitude"][sensors], held["longitude"][sensors]
     if len(data := table.moves + moves.tobytes()) > MAX_MOVE_COUNT * MOVE_ROW.itemsize:
         data = data[-MAX_MOVE_COUNT // 2 * MOVE_ROW.itemsize :]
     return {MOVES_PART: data} if len(sensors) else {}
+
+
+def _record_texts(table: SiteTable, changed: Rows, texts: bytes, time_s: int) -> dict[str, object]:
+    held, added_rows, added_texts = np.frombuffer(table.data, SITE_ROW), [], []
+    is_compacted = not texts.startswith(table.texts)  # Equal references may then have different texts.
+    for column, name in enumerate(TEXT_COLUMNS):
+        sensors = np.flatnonzero((held[name] != 0) & ((held[name] != changed[name]) | is_compacted))
+        pairs = _read_texts(table.texts, held[name][sensors]), _read_texts(texts, changed[name][sensors])
+        for sensor, former, text in zip(sensors.tolist(), *pairs, strict=True):
+            if former != text:
+                added_rows.append((sensor, time_s, column, len(former)))
+                added_texts.append(former)
+    if not added_rows:
+        return {}
+    rows = np.frombuffer(table.former_rows + np.array(added_rows, FORMER_TEXT_ROW).tobytes(), FORMER_TEXT_ROW)
+    data = b"".join([table.former_texts, *added_texts])
+    if rows.nbytes + len(data) > MAX_FORMER_TEXTS_SIZE_BYTES:
+        sizes_bytes = (rows["size_bytes"][::-1].astype(np.int64) + FORMER_TEXT_ROW.itemsize).cumsum()
+        rows = rows[len(rows) - sizes_bytes.searchsorted(MAX_FORMER_TEXTS_SIZE_BYTES // 2) :]
+        data = data[len(data) - int(rows["size_bytes"].sum()) :]
+    return {FORMER_ROWS_PART: rows.tobytes(), FORMER_TEXTS_PART: data}
+
+
+def _read_texts(texts: bytes, references: NDArray[np.int64]) -> list[bytes]:
+    return [texts[text >> 16 : (text >> 16) + (text & 0xFFFF)] for text in references.tolist()]
 
 
 def _append_texts(texts: bytearray, references: list[int], values: list[bytes]) -> list[int]:
@@ -163,8 +245,7 @@ def _compact_texts(table: Rows, texts: bytearray) -> bytearray:
     """Return the texts that are in use, and change the references of `table` in place."""
     compacted, held = bytearray(), bytes(texts)
     for name in TEXT_COLUMNS:
-        values = [held[text >> 16 : (text >> 16) + (text & 0xFFFF)] for text in table[name].tolist()]
-        table[name] = _append_texts(compacted, [0] * len(table), values)
+        table[name] = _append_texts(compacted, [0] * len(table), _read_texts(held, table[name]))
     return compacted
 
 

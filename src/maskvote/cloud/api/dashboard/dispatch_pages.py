@@ -14,7 +14,7 @@ from maskvote.cloud.field.views import AlarmRow, Alarms
 from maskvote.cloud.state.commands import MAX_NAME_LENGTH, MAX_TEXT_LENGTH
 from maskvote.field.night_calendar import load_calendar
 
-FILTER_NAMES = ("district", "sensor", "state", "status", "assignee")
+FILTER_NAMES = ("district", "sensor", "id", "state", "status", "assignee")
 LISTED_ALARM_COUNT = 300
 
 

@@ -30,4 +30,4 @@ def encode_suspects(suspects: Suspects) -> bytes:
 
 def _encode_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> bytes:
     write_table(text := io.StringIO(), header, rows)
-    return text.getvalue().encode()
+    return text.getvalue().encode("utf-8-sig")  # Without the mark, Excel assumes the system's code page.

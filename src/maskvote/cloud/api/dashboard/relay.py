@@ -72,8 +72,13 @@ class DashboardRelay(ThreadingHTTPServer):
         data = self._fetch_data(filters)
         if data.status and data.is_refused and "sensor" in filters:
             with suppress(InputError):
-                other = self._fetch_data({**filters, "sensor": parse_id(filters["sensor"]).sensor_id})
-                data = data if other.is_refused else other
+                parse_id(text := filters["sensor"])
+                others = {name: value for name, value in filters.items() if name != "sensor"}
+                other = self._fetch_data({**others, "id": text})
+                if not other.is_refused:
+                    data = other
+                elif other.failure != data.failure:
+                    data.failure += f". As an alarm's or a group's ID: {other.failure}"
         return dispatch_pages.render_alarm_page(data, self.map_settings).encode()
 
     def fetch_sensor_page(self, sensor_id: str) -> bytes:

@@ -2,6 +2,7 @@
 "use strict";
 
 const ROW_MARGIN_PX = 8;
+const MAX_NAMED_ID_COUNT = 12;
 const FIELDS_BY_ACTION = { assign_alarms: ["assignee"], close_alarms: ["outcome", "repaired"] };
 const REQUIRED_FIELDS = { assignee: "Name the crew.", outcome: "Choose the outcome." };
 const TEXT_NAMES = { assignee: "crew", work_order: "work order", comment: "comment" };
@@ -27,12 +28,22 @@ function readRevisions(checkbox) {
   return rows.map(({ dataset }) => [dataset.alarm, Number(dataset.revision)]);
 }
 
+// The selected rows may be off the screen.
+function describeSelection() {
+  const ids = [...selectedRevisions.keys()];
+  const omittedCount = ids.length - MAX_NAMED_ID_COUNT;
+  return ids.slice(0, MAX_NAMED_ID_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+}
+
 function showSelection() {
   const checkboxes = listCheckboxes();
   const listedIds = new Set(checkboxes.map(({ value }) => value));
-  for (const id of selectedRevisions.keys()) if (!listedIds.has(id)) selectedRevisions.delete(id);
+  const unlistedIds = [...selectedRevisions.keys()].filter((id) => !listedIds.has(id));
+  for (const id of unlistedIds) selectedRevisions.delete(id);
+  if (unlistedIds.length && !isSending) showResult(`No longer listed, and so no longer selected: ${unlistedIds.join(", ")}. Check the fields before your next action.`, "warning");
   for (const checkbox of checkboxes) checkbox.checked = selectedRevisions.has(checkbox.value);
   document.getElementById("selection").textContent = selectedRevisions.size ? `${selectedRevisions.size} selected` : "Select alarms or groups";
+  document.getElementById("selected-ids").textContent = describeSelection();
   for (const button of actionForm.querySelectorAll("button")) button.disabled = isSending || !selectedRevisions.size;
 }
 
@@ -119,7 +130,9 @@ document.addEventListener("change", ({ target }) => {
   revealCheckbox(target);
 });
 document.addEventListener("alarm-picked", ({ detail }) => {
-  listCheckboxes().find(({ value }) => value === detail)?.click();
+  const checkbox = listCheckboxes().find(({ value }) => value === detail);
+  if (checkbox?.checked) revealCheckbox(checkbox);
+  else checkbox?.click();
 });
 document.addEventListener("page-refreshed", showSelection);
 // After Back, a cached page still has the filters that were typed for the next one.

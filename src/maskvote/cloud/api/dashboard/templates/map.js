@@ -17,6 +17,20 @@ function createTextElement(text) {
   return Object.assign(document.createElement("bdi"), { textContent: text });
 }
 
+// A tap is the only way to read a marker on a phone, so it selects nothing. The popup's button does.
+function createPopup(text, alarmId) {
+  const popup = document.createElement("div");
+  popup.append(createTextElement(text));
+  if (!alarmId) return popup;
+  const button = Object.assign(document.createElement("button"), { type: "button", textContent: "Select" });
+  button.addEventListener("click", () => {
+    map.closePopup();
+    document.dispatchEvent(new CustomEvent("alarm-picked", { detail: alarmId }));
+  });
+  popup.append(" ", button);
+  return popup;
+}
+
 function listPoints() {
   const site = document.querySelector("#site[data-position]");
   const rows = [...document.querySelectorAll(".alarm[data-position]")];
@@ -44,7 +58,8 @@ function drawMarkers() {
   for (const { position, alarmId, color, text } of points.reverse()) {
     L.circleMarker(position.split(",").map(Number), { radius: 8, weight: 1, color: "#fff", fillColor: color, fillOpacity: 0.9 })
       .bindTooltip(createTextElement(text))
-      .on("click", () => document.dispatchEvent(new CustomEvent("alarm-picked", { detail: alarmId })))
+      .bindPopup(() => createPopup(text, alarmId))
+      .on("popupopen", ({ target }) => target.closeTooltip())
       .addTo(markers);
   }
   if (points.length && !isFitted) {
