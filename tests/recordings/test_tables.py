@@ -6,8 +6,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from maskvote.cloud.state.sensor_names import NameIndex
 from maskvote.errors import InputError
 from maskvote.recordings import tables
+from maskvote.recordings.sensor_ids import find_respelled_sensor
 from maskvote.recordings.tables import (
     normalize_identifier,
     read_table,
@@ -437,3 +439,24 @@ def test_no_cell_is_a_formula_at_any_separator(text):
         assert not any(cell.lstrip(" ").startswith(tuple("=+-@")) for row in rows for cell in row)
     if not text.lstrip("'").startswith(" "):
         assert unescape_formula(list(csv.reader(io.StringIO(file.getvalue(), newline="")))[1][1]) == text
+
+
+@pytest.mark.parametrize(
+    "cell", ["1204.000000000000000", "1204.00", '"1204,0"', '="1204"', '"=""1204"""', '="1204.0"']
+)
+def test_the_spellings_of_exporters_are_one_id(tmp_path, cell):
+    table = read_bytes(tmp_path, f'sensor_id,district_id\n{cell},="007"\n12.01,d\n7.000,d\n')
+    assert table.parse_identifiers("sensor_id") == ["1204", "12.01", "7.000"]
+    assert table.columns["district_id"][0] == "007"
+
+
+@pytest.mark.parametrize("names", [("7", "7.000"), ("7000", "7,000")])
+def test_three_decimal_zeros_are_refused_beside_either_reading(names):
+    for existing, added in (names, names[::-1]):
+        assert "another number format" in find_respelled_sensor({existing}, [added], {len(existing)})[1]
+
+
+def test_an_id_that_an_earlier_release_stored_is_found_by_its_normalized_spelling():
+    index = NameIndex(['="007"', "5.00", "5", "9.00", "9.0000"])
+    index.add_names()
+    assert [index.indexes.get(key) for key in ("007", "5", "5.00", "9", "9.00")] == [0, 2, 1, None, 3]

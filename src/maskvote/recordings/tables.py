@@ -33,7 +33,11 @@ CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
 # Spreadsheets and dataframes write long integers as 1.23E+11 or 9e+18, which drops digits, and 7 as 7.0.
 # 1E10 is left alone, because it is also a hexadecimal serial number.
 _SCIENTIFIC_NUMBER = re.compile(r"-?\d([.,]\d+e\+?|e\+)\d+", re.IGNORECASE)
-_INTEGER_AS_FLOAT = re.compile(r"\d+\.0")
+# 1.000 and 1,000 are left alone, because they may also be a thousand.
+THOUSANDS_OR_DECIMAL = re.compile(r"([1-9]\d{0,2})[.,]000")
+_INTEGER_AS_FLOAT = re.compile(rf"(?!{THOUSANDS_OR_DECIMAL.pattern}$)(?P<digits>\d+)[.,]0+")
+# Exporters write ="007" so that a spreadsheet keeps the zeros.
+_WRAPPED_TEXT = re.compile(r'="((?:[^"]|"")*)"')
 _EXACT_DIGIT_COUNT = 15  # of a float64; a spreadsheet writes zeros in place of further digits
 _IMPLAUSIBLE_ZERO_COUNT = 6
 # What databases, data frames and spreadsheets write in a column of IDs.
@@ -56,7 +60,13 @@ T = TypeVar("T")
 def normalize_identifier(text: str) -> str:
     """Return the spelling under which an ID from a file or from an argument is stored and looked up."""
     name = unicodedata.normalize("NFC", " ".join(text.split()))
-    return name[:-2] if name.endswith(".0") and _INTEGER_AS_FLOAT.fullmatch(name) else name
+    while name.startswith('="') and (unwrapped := _unwrap_text(name)) != name:
+        name = unwrapped
+    return match["digits"] if name.endswith("0") and (match := _INTEGER_AS_FLOAT.fullmatch(name)) else name
+
+
+def _unwrap_text(cell: str) -> str:
+    return match[1].replace('""', '"').strip() if (match := _WRAPPED_TEXT.fullmatch(cell)) else cell
 
 
 def is_missing_value(cell: str) -> bool:
@@ -79,7 +89,7 @@ def _find_rounded_number(cells: Iterable[str]) -> str | None:
         if _SCIENTIFIC_NUMBER.fullmatch(cell):
             return cell
         if len(cell) > _EXACT_DIGIT_COUNT:
-            if _INTEGER_AS_FLOAT.fullmatch(cell) and float(cell) >= 2**53:
+            if (match := _INTEGER_AS_FLOAT.fullmatch(cell)) and float(match["digits"]) >= 2**53:
                 return cell
             if cell.isdigit():
                 long_numbers.append(cell)
@@ -279,6 +289,9 @@ class _TableBuilder:
                 f"a row, but is above the header on line {header.line_number}, as after a sort; move the "
                 "header to the first line, or delete the title"
             )
+        for column in table.columns.values():
+            if '="' in "".join(column):
+                column[:] = map(_unwrap_text, column)
         for name in self._filled:
             if "" in table.columns[name]:
                 raise table.create_error(table.columns[name].index(""), name, "is empty")

@@ -27,7 +27,6 @@ from maskvote.cloud.node import CloudNode
 from maskvote.cloud.state.commands import DEFAULT_GROUP_RADIUS_M, MAX_GROUP_RADIUS_M
 from maskvote.errors import InputError
 from maskvote.field.nights import AlarmState
-from maskvote.recordings.tables import normalize_identifier
 
 HISTORY_PARAMETERS = (*PAGE_PARAMETERS, "district", "sensor")
 FILTER_PARAMETERS = ("district", "sensor", "id", "state", "status", "assignee", "group_radius_m")
@@ -112,7 +111,7 @@ class AlarmReader:
         district, sensor, statuses = parse_district(request, state.topology), None, None
         if "sensor" in query:
             await prepare_sensor_indexes(state)
-            sensor = int(find_sensors(state, [normalize_identifier(query["sensor"])])[0])
+            sensor = int(find_sensors(state, [query["sensor"]])[0])
         if query.get("status") == "all":
             statuses = tuple(Status)
         elif "status" in query:

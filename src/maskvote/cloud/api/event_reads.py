@@ -22,7 +22,6 @@ from maskvote.cloud.state.sites import get_sites
 from maskvote.field.labels import get_label_values, resolve_labels
 from maskvote.field.nights import get_score_margin
 from maskvote.protocol.field_messages import Rows
-from maskvote.recordings.tables import normalize_identifier
 
 EVENT_PARAMETERS, SENSOR_PARAMETERS = ("after", "limit", "group_radius_m"), ("id", "group_radius_m")
 DEFAULT_EVENT_COUNT, MAX_EVENT_COUNT = 1000, 20_000
@@ -48,7 +47,7 @@ class EventReader:
 
     async def get_sensor(self, request: web.Request) -> views.SensorDetails:
         node = self._node
-        radius_m, name = parse_group_radius_m(request), normalize_identifier(request.query.get("id", ""))
+        radius_m, name = parse_group_radius_m(request), request.query.get("id", "")
         await prepare_sensor_indexes(node.state)
         sensors = find_sensors(node.state, [name])
         is_current = node.reports.is_answer_current and not node.field.monitor.alarm_lag.has_sensors()

@@ -4,6 +4,8 @@ import re
 import unicodedata
 from collections.abc import Iterable
 
+from maskvote.recordings.tables import normalize_identifier
+
 _SEPARATORS = re.compile(r"[\s_.,;:!?'\"`\u00ad\u200b-\u201f\u2060\ufeff-]+")
 _SPACE_OUTSIDE_NUMBERS = re.compile(r"(?<!\d) | (?!\d)")
 # Not those of a number's later groups: 1.01 and 1.1 are distinct.
@@ -11,7 +13,7 @@ _LEADING_ZEROS = re.compile(r"(?<![\d ])0+(?=\d)")
 
 
 def _compute_spelling_key(name: str) -> str:
-    words = _SEPARATORS.sub(" ", unicodedata.normalize("NFKC", name).casefold())
+    words = _SEPARATORS.sub(" ", unicodedata.normalize("NFKC", normalize_identifier(name)).casefold())
     return _LEADING_ZEROS.sub("", _SPACE_OUTSIDE_NUMBERS.sub("", words)).lstrip("0")
 
 

@@ -18,6 +18,7 @@ from maskvote.errors import InputError
 from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.registry import Fleet, Topology
 from maskvote.recordings.sensor_ids import find_respelled_sensor
+from maskvote.recordings.tables import normalize_identifier
 
 MAX_KEY_GENERATION = 2**16 - 1
 NAMES_PER_STEP = 20_000
@@ -37,7 +38,10 @@ async def prepare_sensor_indexes(state: ClusterState) -> None:
 
 
 def find_sensors(state: ClusterState, names: Sequence[str]) -> NDArray[np.int64]:
-    return find_indexes(get_sensor_indexes(state), names, "sensor", len(state.sensor_names))
+    """A name as it is stored precedes its normalized spelling, which may be another sensor's."""
+    indexes = get_sensor_indexes(state)
+    names = [name if name.casefold() in indexes else normalize_identifier(name) for name in names]
+    return find_indexes(indexes, names, "sensor", len(state.sensor_names))
 
 
 def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict[str, object]:
@@ -136,7 +140,10 @@ def _replace_fields(fleet: Fleet, **fields: bytes) -> dict[str, object]:
 
 
 def find_districts(topology: Topology, names: Sequence[str]) -> NDArray[np.int64]:
-    indexes = {district.name.casefold(): index for index, district in enumerate(topology.districts)}
+    """An earlier release may have stored a name that is no longer normalized."""
+    stored = [district.name for district in topology.districts]
+    indexes = {normalize_identifier(name).casefold(): index for index, name in enumerate(stored)}
+    indexes |= {name.casefold(): index for index, name in enumerate(stored)}
     return find_indexes(indexes, names, "district")
 
 

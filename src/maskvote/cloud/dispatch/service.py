@@ -32,7 +32,6 @@ from maskvote.cloud.state.sites import get_sites
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import NightCalendar
 from maskvote.protocol.field_messages import MAX_TIME_S
-from maskvote.recordings.tables import normalize_identifier
 from maskvote.runtime.host import Host
 
 
@@ -98,7 +97,7 @@ class DispatchService:
 
     def parse_ids(self, texts: list[str]) -> list[NamedAlarm]:
         parsed_ids = list(map(parse_id, texts))
-        sensors = find_sensors(self._state, [normalize_identifier(id_.sensor_id) for id_ in parsed_ids])
+        sensors = find_sensors(self._state, [id_.sensor_id for id_ in parsed_ids])
         return list(map(NamedAlarm, texts, sensors.tolist(), parsed_ids))
 
     def _require_revisions(self, expected: Sequence[ExpectedRevision], calendar: NightCalendar) -> None:

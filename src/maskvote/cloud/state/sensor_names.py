@@ -1,5 +1,6 @@
 """The sensors' names, and their index. An enrollment encodes, decodes and indexes only its own names."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -8,13 +9,15 @@ import msgspec
 from maskvote.recordings.tables import normalize_identifier
 
 SENSOR_NAMES_PART = "sensor_names"
+_MAY_BE_VARIANT = re.compile(r'[ "]|[.,]0+/')
 
 
 @dataclass
 class NameIndex:
     """Covers the first `name_count` of `names`. `indexes` is by case-folded name; its keys have `lengths`.
 
-    `variants` has, by that key of their normalized spelling, the names that release 0.2.0 stored without it.
+    `variants` has, by that key of their normalized spelling, the names that an earlier release stored
+    without it. Such a key is also in `indexes` if exactly one sensor has a spelling of it.
     """
 
     names: list[str]
@@ -30,12 +33,20 @@ class NameIndex:
         self.indexes.update(zip(keys, range(start, start + len(keys)), strict=True))
         self.lengths.update(map(len, keys))
         joined = "/".join([*keys, ""])
-        if not (joined.isascii() and joined.isprintable()) or " " in joined or ".0/" in joined:
+        if not (joined.isascii() and joined.isprintable()) or _MAY_BE_VARIANT.search(joined):
             for index, name in enumerate(self.names[start : start + len(keys)], start):
                 if (normalized := normalize_identifier(name)) != name:
-                    self.variants.setdefault(normalized.casefold(), set()).add(index)
+                    self._add_variant(normalized.casefold(), index)
         self.name_count = start + len(keys)
         return bool(keys)
+
+    def _add_variant(self, key: str, index: int) -> None:
+        variants = self.variants.setdefault(key, set())
+        if not variants:
+            self.indexes.setdefault(key, index)
+        elif self.indexes.get(key) in variants:
+            del self.indexes[key]
+        variants.add(index)
 
     def find_spellings(self, names: Sequence[str]) -> list[int]:
         """Return the index of each sensor whose normalized ID equals that of one of `names`."""
