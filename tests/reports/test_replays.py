@@ -109,7 +109,9 @@ def test_a_gateway_that_reconnects_without_an_upload_is_named_and_prevents_no_ba
         statuses.append(build_status(cluster.leader))
     assert reports.catch_up.is_barrier_passed(number)
     assert not statuses[0].are_reports_current and "upload is awaited: gateway-0" in statuses[0].reason
-    client = SimpleNamespace(get_status=lambda: statuses[0], get_node_status=lambda _: statuses[0])
+    client = SimpleNamespace(
+        get_status=lambda: statuses[0], get_node_status=lambda _: statuses[0], addresses=[]
+    )
     assert "upload is awaited: gateway-0" in _find_unready_nodes(client)
     assert statuses[-1].are_reports_current and "is awaited" not in statuses[-1].reason
 

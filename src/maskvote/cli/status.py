@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from maskvote.cloud.api.views import Status
 
 POLL_INTERVAL_S = 0.2
+BALANCER_ATTEMPT_COUNT = 8
 
 
 def run_status_command(
@@ -54,11 +55,30 @@ def wait_for_nodes(client: "ApiClient") -> None:
         time.sleep(POLL_INTERVAL_S)
 
 
+def _collect_own_statuses(client: "ApiClient", status: "Status") -> dict[str, "Status"]:
+    """Return them by the node that has answered, which behind a load balancer can be any."""
+    statuses: dict[str, Status] = {}
+    connected = {row.node for row in status.clouds if row.state != "down"}
+    addresses = [row.client_address for row in status.clouds if row.node in connected]
+    for attempt in range(BALANCER_ATTEMPT_COUNT):
+        if connected <= statuses.keys():
+            break
+        if attempt == 1:
+            addresses += [address for address in client.addresses[:1] if address not in addresses]
+        answers = [(address, client.get_node_status(address)) for address in addresses]
+        statuses |= {answer.node: answer for _, answer in answers if answer is not None}
+        addresses = [address for address, answer in answers if answer is not None]
+    return statuses
+
+
 def _find_unready_nodes(client: "ApiClient") -> str | None:
     try:
         status = client.get_status()
     except StalledError as error:
         return str(error)
+    own_statuses = _collect_own_statuses(client, status)
+    if not status.is_from_leader:  # A load balancer may never pass that request to the leader.
+        status = next((other for other in own_statuses.values() if other.is_from_leader), status)
     if not status.is_from_leader:
         return status.reason
     unready = [row.node for row in status.gateways if row.state in ("down", "catching_up")]
@@ -66,11 +86,14 @@ def _find_unready_nodes(client: "ApiClient") -> str | None:
     reports_reason = ""  # It names the gateways that a node awaits.
     # The leader knows that a cloud node is connected, but only that node knows that it has caught up.
     for row in status.clouds:
-        own_status = client.get_node_status(row.client_address)
+        own_status = own_statuses.get(row.node)
         is_current = own_status and own_status.is_caught_up and own_status.commit_index >= status.commit_index
-        if row.state == "down" or own_status is None or not (is_current and own_status.are_reports_current):
+        is_behind = row.state in ("down", "catching_up")
+        if is_behind or own_status is None or not (is_current and own_status.are_reports_current):
             unready.append(row.node)
-            if own_status and is_current and not own_status.are_reports_current:
+            if own_status is None and not is_behind:
+                unready[-1] += f" (it does not answer at {row.client_address})"
+            elif own_status and is_current and not own_status.are_reports_current:
                 reports_reason = reports_reason or f"; {row.node}: {own_status.reason}"
         elif row.state != "leader":  # Without a link between the followers, the leader cannot be restarted.
             unready += [

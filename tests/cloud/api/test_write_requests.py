@@ -1,6 +1,7 @@
 """Requests that change the log: late bodies, interrupts, names, and what they wait for."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
 import msgspec
@@ -153,6 +154,28 @@ def test_cloud_node_that_lacks_old_entries_is_not_ready():
     assert build_status(leader).clouds[follower.index].state == "catching_up"
     assert (build_status(follower).is_caught_up, build_status(follower).health) == (False, "stalled")
     assert _find_unready_nodes(client) == f"not ready: cloud-{follower.index}"
+
+
+def test_wait_needs_each_nodes_own_answer_behind_a_load_balancer():
+    cluster = Cluster()
+    cluster.run_command(commands.Pause())
+    cluster.scheduler.run_for(10)
+    leader = build_status(cluster.leader)
+    followers = [build_status(cloud.node) for cloud in cluster.clouds if cloud.node is not cluster.leader]
+
+    def find_unready_nodes(first, *balanced):
+        answers = itertools.cycle(balanced)
+        client = SimpleNamespace(get_status=lambda: first, addresses=["balancer:1"])
+        client.get_node_status = lambda address: next(answers) if address == "balancer:1" else None
+        return _find_unready_nodes(client)
+
+    assert find_unready_nodes(leader, leader, *followers) is None
+    assert find_unready_nodes(followers[0], *followers, leader) is None
+    assert find_unready_nodes(leader, leader, followers[0]).startswith(
+        f"not ready: {followers[1].node} (it does"
+    )
+    client = SimpleNamespace(get_status=lambda: leader, get_node_status=lambda _: leader, addresses=[])
+    assert all(status.node in _find_unready_nodes(client) for status in followers)
 
 
 def test_revocation_is_acknowledged_only_once_the_gateways_have_stored_it(monkeypatch):
