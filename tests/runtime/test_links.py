@@ -34,6 +34,7 @@ from maskvote.runtime.host import Host
 from maskvote.runtime.redial_backoff import MIN_REDIAL_DELAY_S, DialResult
 from maskvote.runtime.shell import LoopClock
 from maskvote.runtime.store import SqliteStore
+from maskvote.runtime.tls_connection import TlsClientConnection
 
 CURRENT_PROTOCOL = get_alpn_protocol(CLUSTER_VERSION)
 
@@ -359,6 +360,22 @@ async def end_confirmed_session(host, cloud, gateway):
     host.send("gateway-0", Resignation())
     await wait_until(lambda: gateway.node.messages)
     host.transport._sessions["gateway-0"].close("the test ended it")
+
+
+def test_an_address_that_leads_to_another_node_closes_no_session(tmp_path):
+    async def run_gateway():
+        host, cloud, _ = await connect_client(tmp_path, "gateway-0", is_connected=False)
+        gateway = await start_gateway(tmp_path, cloud)
+        await wait_until(lambda: cloud.peers)
+        session = host.transport._sessions["gateway-0"]
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            # The listener must not depend on an early reset.
+            monkeypatch.setattr(TlsClientConnection, "abort", lambda self: self._transport.close())
+            gateway.set_dial_targets(dict.fromkeys(("cloud-0", "cloud-1"), cloud.client_config.bind_address))
+            await wait_until(lambda: gateway.host.counters["rejected_unauthorized_peer"] >= 3)
+        assert host.transport._sessions.get("gateway-0") is session
+
+    uvloop.run(run_gateway())
 
 
 def test_gateway_resumes_its_sessions_until_it_is_revoked(tmp_path):

@@ -10,6 +10,7 @@ Sessions follow these rules:
   Both ends check the certificate against the log again.
 - A node with an older log also accepts a cloud node's later key if another cloud node lists it, or most
   gateways do.
+- A dialer abandons the handshake if another node answers, so a stale address closes no working session.
 - A session uses the highest cluster version that both ends speak, which ALPN negotiates.
 - A gateway's TLS records have at most 4 kB, for slow lines.
 """
@@ -83,6 +84,14 @@ logger = logging.getLogger(__name__)
 
 class IncompatibleReleaseError(ValueError):
     """The peer has a certificate of this cluster, but speaks no cluster version that this node accepts."""
+
+
+class WrongPeerError(ValueError):
+    """The dialed address leads to another node of this cluster."""
+
+
+def _read_peer_identity(tls: ssl.SSLObject) -> Identity:
+    return read_identity(x509.load_der_x509_certificate(tls.getpeercert(binary_form=True) or b""))
 
 
 class Session(asyncio.Protocol):
@@ -204,13 +213,17 @@ class Session(asyncio.Protocol):
             self.transport.abort()
             self.links.close_session(self)
 
+    def check_name(self, tls: ssl.SSLObject) -> None:
+        """A dialer calls this before the listener can open the session, and so replace a working one."""
+        if (name := _read_peer_identity(tls).name) != self.expected_peer:
+            self.links.host.counters["rejected_unauthorized_peer"] += 1
+            raise WrongPeerError(f"the peer is {name}, not {self.expected_peer}")
+
     def _authenticate_peer(self) -> Identity:
         """A resumed session has its first handshake's certificate, so a revocation applies to it too."""
         tls = self.transport.get_extra_info("ssl_object")
         self.links.host.counters["resumed_handshakes" if tls.session_reused else "full_handshakes"] += 1
-        identity = read_identity(x509.load_der_x509_certificate(tls.getpeercert(binary_form=True)))
-        if self.expected_peer not in (None, identity.name):
-            raise ValueError(f"the peer is {identity.name}, not {self.expected_peer}")
+        identity = _read_peer_identity(tls)
         if not self.links.node.is_authorized(identity):
             raise ValueError(f"{identity.name}, generation {identity.generation}, is not authorized")
         versions, cluster_version = self.links.host.versions, ALPN_VERSIONS.get(tls.selected_alpn_protocol())
@@ -378,13 +391,17 @@ class Links:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 host_name, resumed = split_address(address)[0], self._resumable_sessions.get(peer)
                 _, connection = await loop.create_connection(
-                    lambda: TlsClientConnection(session, self._client_context, host_name, resumed),
+                    lambda: TlsClientConnection(
+                        session, self._client_context, host_name, resumed, session.check_name
+                    ),
                     sock=await connect_socket(address),
                 )
                 await connection.wait_for_handshake()
         except ssl.SSLError as error:
             if error.reason == OVERLOAD_REASON:
                 return DialResult.OVERLOADED, "the peer is overloaded"
+            return DialResult.REFUSED, str(error)
+        except WrongPeerError as error:
             return DialResult.REFUSED, str(error)
         except (OSError, ValueError, OverflowError) as error:
             return DialResult.UNREACHABLE, str(error) or type(error).__name__

@@ -5,6 +5,8 @@ from typing import Any
 
 import msgspec
 
+from maskvote.runtime.error_stream import write_error_line
+
 # Per-vote and per-entry events are for the simulator's history; a log of them would grow with the fleet.
 DEBUG_EVENTS = frozenset({"votes_stored", "report_requested", "entry_accepted", "entry_committed"})
 WARNING_EVENTS = frozenset(
@@ -26,8 +28,16 @@ class JsonFormatter(logging.Formatter):
         return msgspec.json.encode(line | getattr(record, "fields", {}), enc_hook=str).decode()
 
 
+class ErrorStreamHandler(logging.Handler):
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            write_error_line(self.format(record))
+        except Exception:
+            self.handleError(record)
+
+
 def configure_logging() -> None:
-    handler = logging.StreamHandler()
+    handler = ErrorStreamHandler()
     handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logger.setLevel(logging.INFO)

@@ -105,7 +105,10 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
 
 
 class TlsClientConnection(TlsConnection):
-    """It offers `resumed_session`. A server that no longer knows that session runs a full handshake."""
+    """It offers `resumed_session`. A server that no longer knows that session runs a full handshake.
+
+    `check_server` may raise ValueError. The server's handshake then never completes, so it opens no session.
+    """
 
     def __init__(
         self,
@@ -113,13 +116,14 @@ class TlsClientConnection(TlsConnection):
         context: ssl.SSLContext,
         host_name: str,
         resumed_session: ssl.SSLSession | None,
+        check_server: Callable[[ssl.SSLObject], None],
     ) -> None:
         super().__init__(protocol)
         self._tls = context.wrap_bio(self._incoming, self._outgoing, False, host_name, resumed_session)
-        self._has_handshake_ended = asyncio.Event()
+        self._has_handshake_ended, self._check_server = asyncio.Event(), check_server
 
     async def wait_for_handshake(self) -> None:
-        """Raise OSError, or its subclass SSLError, if the handshake fails."""
+        """Raise OSError, its subclass SSLError, or the error of `check_server` if the handshake fails."""
         try:
             await self._has_handshake_ended.wait()
         except asyncio.CancelledError:
@@ -146,8 +150,12 @@ class TlsClientConnection(TlsConnection):
         self._incoming.write(data)
         try:
             self._tls.do_handshake()
+            self._check_server(self._tls)  # The last flight is still in `_outgoing`.
         except ssl.SSLError as error:
             self._apply_step_result(error)
+        except ValueError as error:
+            self._error = error
+            self.abort()
         else:
             self._has_handshake_ended.set()
             self._apply_step_result(None)
