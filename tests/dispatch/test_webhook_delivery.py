@@ -1,21 +1,25 @@
 """The forwarder delivers each event, whatever happens to those of other alarms or of an earlier cluster."""
 
 import json
+import shutil
 import sqlite3
 import threading
 from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from maskvote.cli import events as event_commands
 from maskvote.cloud.api import webhook_delivery
+from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.webhook_delivery import Deliverer, Webhook
-from maskvote.cloud.api.webhook_forwarder import Forwarder
+from maskvote.cloud.api.webhook_forwarder import Forwarder, fetch_event_page
 from maskvote.cloud.api.webhook_outbox import Message, Outbox
 from maskvote.cloud.dispatch.views import Event, EventPage
 from maskvote.errors import InputError, StalledError, StorageError
+from tests.provisioning.running_cluster import RunningCluster
 
 FORMAT_2_SCHEMA = """
 CREATE TABLE stream (cursor TEXT, incarnation INTEGER NOT NULL);
@@ -48,6 +52,8 @@ class FakeClock:
 
 class FakeWebhook:
     """A body in `refused` fails, and one in `hanging` waits for `resumed`."""
+
+    paused_until_s = 0.0
 
     def __init__(self, clock):
         self.clock, self.attempts, self.accepted = clock, [], []
@@ -338,3 +344,71 @@ def test_a_failure_is_described_without_the_secret_path(reply, monkeypatch):
     with serve_reply(reply) as (origin, requests):
         problem = Webhook(f"{origin}/secret?secret", None).post_body(b"{}")
     assert problem and "secret" not in problem and len(requests) <= 1
+
+
+@pytest.mark.parametrize(
+    ("reply", "expected_s"),
+    [
+        (b"429 x\r\nRetry-After: 60", 60),
+        (b"503 x\r\nDate: Sun, 06 Nov 1994 08:49:37 GMT\r\nRetry-After: Sun Nov  6 08:51:37 1994", 120),
+        (b"429 x\r\nRetry-After: " + b"9" * 400, 3600),
+        (b"429 x\r\nRetry-After: soon", 0),
+        (b"422 x\r\nRetry-After: 60", 0),
+    ],
+    ids=["seconds", "date", "huge", "malformed", "other status"],
+)
+def test_retry_after_pauses_the_requests_of_all_alarms(tmp_path, clock, reply, expected_s):
+    with (
+        serve_reply(b"HTTP/1.1 " + reply + b"\r\n\r\n") as (origin, requests),
+        closing(Outbox(tmp_path / "state", "01")) as outbox,
+    ):
+        outbox.add_messages([Message(name, name, 1, b"{}") for name in ("A-1", "B-1")], "cursor")
+        deliverer = Deliverer(Webhook(origin, None), outbox)
+        deliverer.add_alarms(["A-1", "B-1"])
+        deliverer.run_step(60)
+        if expected_s:
+            clock.sleep(expected_s - 1)
+            deliverer.run_step(0.2)
+        assert len(requests) == 1
+        clock.sleep(1)
+        deliverer.run_step(60)
+        assert len(requests) == 2
+
+
+@pytest.mark.parametrize("state", ["pending", "unseen", "delivered"])
+def test_a_new_url_skips_no_event_that_a_stopped_forwarder_lacks(tmp_path, clock, monkeypatch, state):
+    def run_forwarder(token, state_file=None):
+        session, url = SimpleNamespace(client=client), f"http://127.0.0.1:9/?token={token}"
+        event_commands.run_forward_command(session, url, state_file, skips_history=True)
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    monkeypatch.setattr(Forwarder, "run_forever", lambda _: None)
+    client = FakeClient(clock, [900] if state == "delivered" else [900, -50], 0.1)
+    run_forwarder("old")
+    (path,) = (tmp_path / "maskvote").glob("*.sqlite")
+    clock.sleep(100)
+    if state == "pending":
+        with closing(Outbox(path, "01")) as outbox:
+            outbox.add_messages([Message("-50", "S--50", 1, b"{}")], "2")
+    if state != "delivered":
+        for _ in range(2):  # A supervisor's restart must not get past the refusal.
+            with pytest.raises(
+                InputError, match=f"only its URL has changed, add --state-file {path}"
+            ) as error:
+                run_forwarder("new")
+        run_forwarder("new", Path(str(error.value).split("--state-file ")[-1].split()[0]))
+    run_forwarder("new")
+
+
+def test_a_client_keeps_its_credential_while_the_files_are_replaced(tmp_path, capfd):
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        for name in ("first", "second"):
+            cluster.run("operators", "issue", name, "-o", tmp_path / name, "--role", "read-only")
+        client = ApiClient(tmp_path / "first/operator.toml", 60)
+        shutil.copy(tmp_path / "second/operator.key", tmp_path / "first")
+        assert all(fetch_event_page(client, None, None) for _ in range(3))
+        assert capfd.readouterr().err.count("Keeping the loaded credential") == 1
+        shutil.copy(tmp_path / "second/operator.crt", tmp_path / "first")
+        client.reload_credential()
+        cluster.run("operators", "revoke", "first")
+        assert fetch_event_page(client, None, None)

@@ -34,6 +34,13 @@ def print_events(session: Session, cursor: str | None, is_following: bool, radiu
             time.sleep(POLL_INTERVAL_S)
 
 
+def _find_state_directory() -> Path:
+    try:
+        return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "maskvote"
+    except RuntimeError as error:
+        raise InputError("this user has no home directory; pass --state-file") from error
+
+
 def run_forward_command(
     session: Session,
     url: Annotated[str, typer.Argument(envvar="MASKVOTE_WEBHOOK_URL", help="Gets one POST per event.")],
@@ -53,22 +60,25 @@ def run_forward_command(
     from maskvote.cloud.api.webhook_forwarder import Forwarder
     from maskvote.cloud.api.webhook_outbox import Outbox
     from maskvote.cloud.dispatch.views import EventType
+    from maskvote.runtime.error_stream import write_error_line
 
     selected = get_args(EventType) if types is None else [name.strip() for name in types.split(",")]
     if unknown := [name for name in selected if name not in get_args(EventType)]:
         raise InputError(f"--types has {unknown[0]!r}; expected some of {','.join(get_args(EventType))}")
     webhook = Webhook(url, os.environ.get("MASKVOTE_WEBHOOK_AUTHORIZATION"))
     cluster_id = session.client.known_clouds.anchor.cluster_id
+    other_files = []
     if state_file is None:
-        name = hashlib.sha256(cluster_id + url.encode()).hexdigest()[:16]
-        directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
-        state_file = directory / "maskvote" / f"forwarder-{name}.sqlite"
+        name, directory = hashlib.sha256(cluster_id + url.encode()).hexdigest()[:16], _find_state_directory()
+        state_file = directory / f"forwarder-{name}.sqlite"
+        other_files = sorted(set(directory.glob("forwarder-*.sqlite")) - {state_file})
     try:
         with closing(Outbox(state_file, cluster_id.hex())) as outbox:
             forwarder = Forwarder(session.client, webhook, outbox, selected, group_radius_m)
             if skips_history:
+                forwarder.require_delivered_events(state_file, other_files)
                 forwarder.skip_history()
-            print(f"Forwarding events, with the state in {state_file}.", file=sys.stderr, flush=True)
+            write_error_line(f"Forwarding events, with the state in {state_file}.")
             forwarder.run_forever()
     except sqlite3.Error as error:
         raise StorageError(f"cannot read or write the state file {state_file}: {error}") from error

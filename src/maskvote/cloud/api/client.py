@@ -24,6 +24,7 @@ from maskvote.protocol.config import Address, load_config, split_address
 from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.protocol.keys import Identity, TrustAnchor, read_anchor, read_identity
 from maskvote.runtime.credentials import CREDENTIAL_ERRORS, decode_root_certificate
+from maskvote.runtime.error_stream import write_error_line
 
 DEFAULT_TIMEOUT_S = 20.0
 CONNECT_TIMEOUT_S, MIN_CONNECT_TIMEOUT_S = 2.0, 0.5
@@ -91,14 +92,24 @@ class ApiClient:
         self.config_file, self.timeout_s = config_file, timeout_s
         self._root_certificate_file = config.root_certificate_file
         self._credential_files = config.certificate_file, config.private_key_file
-        anchor = self.reload_credential()
+        anchor = self.load_credential(*self._credential_files)
+        self._reload_problem = ""
         self.node_identities: dict[str, Identity] = {}  # by address, of each node that was reached
         self.known_clouds = KnownClouds(config_file.parent, anchor)
         self.addresses = list(dict.fromkeys([*config.api_addresses, *self.known_clouds.list_addresses()]))
 
-    def reload_credential(self) -> TrustAnchor:
-        """Read the operator's own files again, which `maskvote renew` changes in place."""
-        return self.load_credential(*self._credential_files)
+    def reload_credential(self) -> None:
+        """Read the operator's own files again, which `maskvote renew` changes in place.
+
+        While they are incomplete or do not match, as during a copy, the loaded credential stays in use.
+        """
+        problem = ""
+        try:
+            self.load_credential(*self._credential_files)
+        except InputError as error:
+            if (problem := str(error)) != self._reload_problem:
+                write_error_line(f"Keeping the loaded credential, since {problem}")
+        self._reload_problem = problem
 
     def load_credential(self, certificate_file: Path, private_key_file: Path) -> TrustAnchor:
         """Present this certificate in all later requests. Return the anchor that verifies the nodes."""

@@ -3,11 +3,13 @@
 import heapq
 import http.client
 import math
-import sys
 import time
 from collections import OrderedDict
 from collections.abc import Iterable
-from contextlib import closing
+from contextlib import closing, suppress
+from datetime import UTC
+from email.utils import parsedate_to_datetime
+from http import HTTPStatus
 from importlib.metadata import version
 from queue import Empty, SimpleQueue
 from threading import Thread
@@ -16,6 +18,7 @@ from urllib.parse import urlsplit
 
 from maskvote.cloud.api.webhook_outbox import Message, Outbox
 from maskvote.errors import InputError
+from maskvote.runtime.error_stream import write_error_line
 
 REQUEST_TIMEOUT_S = 30.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 30.0
@@ -23,6 +26,8 @@ MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 30.0
 # SLOW_REPLY_FACTOR times as long as the last accepted one. So a merely slow webhook gets one at a time.
 MIN_OVERLAP_DELAY_S, SLOW_REPLY_FACTOR = 0.5, 4
 LOG_INTERVAL_S = 1.0
+# With these statuses, Retry-After applies to all requests. The limit bounds the harm of a wrong header.
+PAUSING_STATUSES, MAX_PAUSE_S = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE), 3600.0
 MEDIA_TYPE = "application/cloudevents+json; charset=utf-8"
 
 
@@ -39,6 +44,21 @@ class _FinalResponse(http.client.HTTPResponse):
             super().begin()
 
 
+def parse_retry_after_s(headers: http.client.HTTPMessage) -> float:
+    """Return the delay of RFC 9110, 10.2.3, or 0. A date counts from the reply's Date, if it has one."""
+
+    def parse_date_s(text: str) -> float:
+        parsed = parsedate_to_datetime(text)
+        return parsed.replace(tzinfo=parsed.tzinfo or UTC).timestamp()
+
+    text, now_s, delay_s = str(headers.get("Retry-After", "")).strip(), time.time(), 0.0
+    with suppress(ValueError, OverflowError):
+        now_s = parse_date_s(str(headers.get("Date", "")))
+    with suppress(ValueError, OverflowError):
+        delay_s = float(text) if text.isdecimal() else parse_date_s(text) - now_s
+    return min(max(delay_s, 0.0), MAX_PAUSE_S)
+
+
 class Webhook:
     """It follows no redirect, since that would turn the POST into a GET. No message shows its URL's path."""
 
@@ -50,6 +70,7 @@ class Webhook:
             raise InputError(f"the webhook's URL is malformed: {error}") from error
         self._target = (parts.path or "/") + f"?{parts.query}" * bool(parts.query)
         self._is_secure = parts.scheme == "https"
+        self.paused_until_s = -math.inf  # by `time.monotonic`, as its Retry-After has asked
         if parts.scheme not in ("http", "https") or not self._host or parts.username is not None:
             raise InputError("expected a webhook's URL such as https://HOST/PATH, without a user name")
         if not (self._target.isascii() and url.isprintable()) or " " in url:
@@ -69,6 +90,11 @@ class Webhook:
                 connection.response_class = _FinalResponse
                 connection.request("POST", self._target, body, self._headers)
                 with connection.getresponse() as response:
+                    if response.status in PAUSING_STATUSES and (
+                        pause_s := parse_retry_after_s(response.headers)
+                    ):
+                        self.paused_until_s = max(self.paused_until_s, time.monotonic() + pause_s)
+                        return f"HTTP status {response.status}; all requests pause for {pause_s:.0f} s"
                     return None if 200 <= response.status < 300 else f"HTTP status {response.status}"
         except (OSError, http.client.HTTPException) as error:
             return f"{type(error).__name__}: {error}"
@@ -110,7 +136,8 @@ class Deliverer:
     def run_step(self, timeout_s: float) -> None:
         """Start a request if one is due, and wait for at most `timeout_s` until any ends."""
         latest_start_s = next(reversed(self._starts_s.values()), -math.inf)
-        if time.monotonic() >= latest_start_s + self._overlap_delay_s and (message := self._take_message()):
+        due_s = max(latest_start_s + self._overlap_delay_s, self._webhook.paused_until_s)
+        if time.monotonic() >= due_s and (message := self._take_message()):
             self._starts_s[message.alarm_id] = time.monotonic()
             Thread(target=self._post_message, args=(message,), daemon=True).start()
         try:
@@ -171,4 +198,4 @@ class Deliverer:
         if now_s >= self._log_s + LOG_INTERVAL_S:
             self._log_s, count = now_s, len(self._delays_s)
             text = f"Retrying event {outcome.message.id!r}: {outcome.problem}. Failing alarms: {count}"
-            print(text, file=sys.stderr, flush=True)
+            write_error_line(text)

@@ -1,11 +1,11 @@
 """Follows the event stream, and posts each event to a webhook as a CloudEvent (docs/reference/api.md)."""
 
 import math
-import sys
 import time
 import uuid
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from datetime import UTC, datetime
+from pathlib import Path
 from queue import Empty, SimpleQueue
 from threading import Thread
 from typing import Any
@@ -14,9 +14,10 @@ import msgspec
 
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.webhook_delivery import Deliverer, Webhook
-from maskvote.cloud.api.webhook_outbox import SOURCE_PREFIX, Message, Outbox
+from maskvote.cloud.api.webhook_outbox import SOURCE_PREFIX, Message, Outbox, read_progress
 from maskvote.cloud.dispatch.views import Event, EventPage
-from maskvote.errors import StalledError
+from maskvote.errors import InputError, StalledError
+from maskvote.runtime.error_stream import write_error_line
 
 POLL_INTERVAL_S, PAGE_SIZE = 2.0, 10_000
 STEP_INTERVAL_S = 0.05
@@ -33,7 +34,7 @@ def fetch_event_page(client: ApiClient, cursor: str | None, group_radius_m: int 
     try:
         return request_event_page(client, cursor, group_radius_m)
     except StalledError as error:
-        print(f"Retrying, since {error}", file=sys.stderr, flush=True)
+        write_error_line(f"Retrying, since {error}")
         return None
     finally:
         client.reload_credential()
@@ -83,6 +84,29 @@ class Forwarder:
         self._client, self._outbox, self._deliverer = client, outbox, Deliverer(webhook, outbox)
         self._types, self._radius_m = types, radius_m
         self._cluster_id = client.known_clouds.anchor.cluster_id.hex()
+
+    def require_delivered_events(self, own_path: Path, other_paths: Iterable[Path]) -> None:
+        """Raise InputError if a first run would skip events that a stopped forwarder has yet to deliver.
+
+        Only the operator knows whether that one had the same webhook, as under a URL with an earlier token.
+        """
+        for path in other_paths if self._outbox.get_cursor() is None else ():
+            progress = read_progress(path, self._cluster_id)
+            if progress and (progress.has_pending_events or self._has_events_after(progress.cursor)):
+                raise InputError(
+                    f"--skip-history would omit events that the stopped forwarder with the state file {path} "
+                    f"has not delivered. If only its URL has changed, add --state-file {path}. For another "
+                    f"webhook, add --state-file {own_path} to the first run"
+                )
+
+    def _has_events_after(self, cursor: str) -> bool:
+        while True:
+            if (page := fetch_event_page(self._client, cursor, self._radius_m)) is None:
+                time.sleep(POLL_INTERVAL_S)
+            elif (has_events := any(event.type in self._types for event in page.events)) or not page.has_more:
+                return has_events
+            else:
+                cursor = page.cursor
 
     def skip_history(self) -> None:
         """Treat the events from before the first run as delivered, unless a run has stored a cursor.

@@ -4,6 +4,7 @@ import json
 import sqlite3
 import time
 from collections.abc import Callable, Container, Iterable
+from contextlib import closing
 from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
@@ -49,6 +50,26 @@ class Message(NamedTuple):
     alarm_id: str
     sequence: int
     body: bytes | None
+
+
+class Progress(NamedTuple):
+    cursor: str
+    has_pending_events: bool
+
+
+def read_progress(path: Path, cluster_id: str) -> Progress | None:
+    """Return None if the state file is in use, unreadable or of another cluster, or has no cursor yet."""
+    try:
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", timeout=0, uri=True)) as database:
+            database.row_factory = sqlite3.Row
+            database.execute("PRAGMA locking_mode = EXCLUSIVE")
+            stream = dict(database.execute("SELECT * FROM stream").fetchone())
+            pending = database.execute("SELECT 1 FROM events WHERE is_pending").fetchone()
+    except sqlite3.Error:
+        return None
+    # A file of format 2 has no `cluster_id`, and may be of this cluster.
+    is_relevant = stream["cursor"] is not None and stream.get("cluster_id") in (None, cluster_id)
+    return Progress(stream["cursor"], pending is not None) if is_relevant else None
 
 
 class Outbox:
