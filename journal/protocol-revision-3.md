@@ -95,18 +95,7 @@ A vote in a slot has the keys of an OSCORE context whose ID context is `header n
 
 Sensor s is on page `s mod page count`, with the rank `s div page count`. A **page entry** only advances the next wake, which is an ordinary fetch.
 
-### The sensor
-
-It keeps a separate state for each gateway, in RAM. All of it is integer arithmetic in milliseconds; `sensor/signal_track.py` is the reference.
-
-1. **Uncertainty.** It is 100 ms plus 50 ppm of the time since the last clock section. Two sections at least 4 h apart give the relative rate, which is then corrected. The bound falls to 8 ppm plus 100 ms over that baseline.
-2. **Check.** It samples the carrier twice at its primary and once at its standby, or three times at its only known gateway, a twelfth of the signal duration apart. It repeats that every three quarters of the duration until
-   the uncertainty is covered. Silence ends the check. A check that starts late moves to the next occasion.
-3. **Signal.** After a carrier it listens for a signal frame. A known news ID ends the check.
-4. **Header.** It needs the key's hash, the signature and the expected occasion. It then listens to its page, and to the fragments of a newer release, and drops frames without a listed hash.
-5. The news ID counts as known once the page and the release have arrived. After any failure it checks again at the next occasion, a limited number of times per check.
-
-Polls go on as before, so no failure of the signal delays a release beyond the longest sleep. Samples have a fixed 2% of the hourly budget, and need no write to flash. All other listening is reserved in the ledger first.
+[The reference](../docs/reference/wake-signal.md) has the sensor's rules.
 
 ### Options
 

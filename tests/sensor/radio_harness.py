@@ -230,6 +230,7 @@ class RadioNetwork:
         self.key_generation = 0  # of every sensor
         self.logged_votes, self.commit_delay_s = [], 0.0  # of uncounted votes
         self.deltas = {}  # as the leader would encode them
+        self.replanned_number = 0
         self.roster, self.generations = list(range(sensor_count)), [0, 0]
         self.key_set, self.counted_rounds, self.log_index = create_key_set(0), defaultdict(int), 0
         levels = bytes(self.random.randrange(LEVEL_COUNT) for _ in range(settings.weight_count))
@@ -341,6 +342,7 @@ class RadioNetwork:
                 None,
                 schedule,
                 self.release and certify_release(self.release, self.key_set),
+                replanned_number=self.replanned_number,
             )
             gateway.node.handle_message(CLOUD, update)
             if self.deltas:

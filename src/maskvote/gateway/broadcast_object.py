@@ -25,6 +25,14 @@ class EncodedRelease(NamedTuple):
     spacing_s: float
 
 
+def may_release_be_withdrawn(intake: VoteIntake) -> bool:
+    """Whether a download would be refused too: the partner may hold a rollback, or a key is replaced."""
+    if intake.release is None or intake.release.key_set != intake.certified.key_set:
+        return True
+    replicators = intake.districts.replicators.values()
+    return intake.is_stale and any(replicator.can_partner_be_ahead for replicator in replicators)
+
+
 def encode_release_object(intake: VoteIntake, interval_s: int, base_release: int = 0) -> EncodedRelease:
     """The object depends only on `base_release`, its audience's held release or 0: announcements have its
     checks.

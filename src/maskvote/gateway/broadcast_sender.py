@@ -1,16 +1,16 @@
-"""Builds the frames of each announced broadcast window, and transmits them on time (broadcast.md)."""
+"""Builds each announced broadcast window, and transmits it and the signal's occasions (broadcast.md)."""
 
 import math
 from collections import deque
 from collections.abc import Callable
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_announcer import estimate_release_delay_s, get_window_interval_s
-from maskvote.gateway.broadcast_object import encode_release_object
-from maskvote.gateway.broadcast_windows import Audience
+from maskvote.gateway.broadcast_object import encode_release_object, may_release_be_withdrawn
+from maskvote.gateway.broadcast_windows import Audience, TimedFrame
 from maskvote.gateway.duty_cycle import Priority
+from maskvote.gateway.signal_occasions import OccasionBuilder
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import broadcasts
 from maskvote.protocol.broadcasts import TICKS_PER_SECOND, Beacon, BroadcastObject, Fragment
@@ -22,11 +22,6 @@ from maskvote.runtime.host import Timer
 # Each postponement lasts one more interval after this many, so a long wait costs a sensor few beacons.
 POSTPONEMENTS_PER_STEP, MAX_POSTPONEMENT_COUNT = 2, 16
 MAX_LATENESS_S = 1.0  # Nobody listens to a later frame, as after a pause of the process.
-
-
-class TimedFrame(NamedTuple):
-    time_s: float  # on the host's `duration_clock`
-    data: bytes
 
 
 class WindowBuilder:
@@ -64,19 +59,6 @@ class WindowBuilder:
         self._intake.host.counters["broadcast_windows"] += 1
         return frames + [TimedFrame(start_s + i * spacing_s, data) for i, data in enumerate(fragments)]
 
-    def admit_frame(self, frame: TimedFrame) -> bool:
-        """Call at the frame's time. Return whether to send it after the next sync."""
-        intake = self._intake
-        is_timely = intake.host.duration_clock.get_time_s() <= frame.time_s + MAX_LATENESS_S
-        is_admitted = is_timely and all(
-            intake.duty_cycle.reserve_airtime(len(frame.data), Priority.BROADCAST)
-            for _ in range(intake.duty_cycle.radio.channel_count)
-        )
-        intake.host.counters["broadcast_frames" if is_admitted else "broadcast_frames_dropped"] += 1
-        intake.host.counters["radio_datagrams"] += is_admitted
-        intake.host.counters["radio_bytes"] += is_admitted * (len(frame.data) + DATAGRAM_OVERHEAD_BYTES)
-        return is_admitted
-
     def _postpone_audience(self, window_s: int, audience: Audience) -> int:
         """Announce the windows of a release that is still due. Return the time to the first one, or 0."""
         intake, count = self._intake, audience.postponement_count
@@ -97,7 +79,11 @@ class WindowBuilder:
 
     def _select_fragments(self, audience: Audience) -> tuple[BroadcastObject | None, list[bytes]]:
         intake, release = self._intake, self._intake.release
-        if release is None or release.release.number <= audience.held_release or self._may_be_withdrawn():
+        if (
+            release is None
+            or release.release.number <= audience.held_release
+            or may_release_be_withdrawn(intake)
+        ):
             return None, []
         interval_s = get_window_interval_s(intake)
         content, data, count, _ = encode_release_object(intake, interval_s, audience.base_release)
@@ -106,16 +92,54 @@ class WindowBuilder:
         self._next_indexes[has_base], fragments = indexes[-1] + 1, encode_fragments(data, content.layout)
         return content, [self._encode_frame(Fragment(content.object_id, i, fragments[i])) for i in indexes]
 
-    def _may_be_withdrawn(self) -> bool:
-        """Whether a download would be refused too: the partner may hold a rollback, or a key is replaced."""
-        intake, replicators = self._intake, self._intake.districts.replicators.values()
-        if intake.release is None or intake.release.key_set != intake.certified.key_set:
-            return True
-        return intake.is_stale and any(replicator.can_partner_be_ahead for replicator in replicators)
-
     def _encode_frame(self, frame: Beacon | Fragment) -> bytes:
         self._message_id = self._message_id + 1 & 0xFFFF
         return broadcasts.encode_frame(frame, self._message_id)
+
+
+class FrameSource:
+    """All frames that a gateway sends unasked. An occasion displaces the frames of a window that it meets."""
+
+    def __init__(self, intake: VoteIntake) -> None:
+        self._intake, self._windows = intake, intake.broadcast_windows
+        self._window_builder, self._occasions = WindowBuilder(intake), OccasionBuilder(intake)
+        self._occasion_end_s = -math.inf
+
+    def get_next_start_s(self) -> float:
+        """Return when to call `take_frames`, on the host's `duration_clock`, or infinity."""
+        return min(self._windows.get_next_start_s(), self._occasions.get_next_start_s())
+
+    def take_frames(self) -> list[TimedFrame]:
+        """Return the next window's or occasion's frames, if any."""
+        occasion_s, window_s = self._occasions.get_next_start_s(), self._windows.get_next_start_s()
+        if min(occasion_s, window_s) > self._intake.host.duration_clock.get_time_s() + MAX_LATENESS_S:
+            return []  # The one that was due has lapsed.
+        if occasion_s <= window_s:
+            frames = self._occasions.take_frames()
+            self._occasion_end_s = max(map(self._get_end_s, frames[-1:]), default=self._occasion_end_s)
+            return frames
+        return [
+            frame
+            for frame in self._window_builder.take_frames()
+            if self._occasion_end_s <= frame.time_s and self._get_end_s(frame) <= occasion_s
+        ]
+
+    def admit_frame(self, frame: TimedFrame) -> bool:
+        """Call at the frame's time. Return whether to send it after the next sync."""
+        intake = self._intake
+        is_timely = intake.host.duration_clock.get_time_s() <= frame.time_s + MAX_LATENESS_S
+        is_admitted = is_timely and all(
+            intake.duty_cycle.reserve_airtime(len(frame.data), Priority.BROADCAST)
+            for _ in range(intake.duty_cycle.radio.broadcast_copy_count)
+        )
+        intake.host.counters["broadcast_frames" if is_admitted else "broadcast_frames_dropped"] += 1
+        intake.host.counters["radio_datagrams"] += is_admitted
+        intake.host.counters["radio_bytes"] += is_admitted * (len(frame.data) + DATAGRAM_OVERHEAD_BYTES)
+        return is_admitted
+
+    def _get_end_s(self, frame: TimedFrame) -> float:
+        bits_per_second = self._intake.duty_cycle.radio.bits_per_second
+        return frame.time_s + broadcasts.compute_spacing_s(len(frame.data), bits_per_second)
 
 
 class BroadcastSender:
@@ -123,7 +147,7 @@ class BroadcastSender:
 
     def __init__(self, intake: VoteIntake, send_frame: Callable[[bytes], None]) -> None:
         self._host, self._windows, self._send_frame = intake.host, intake.broadcast_windows, send_frame
-        self._builder = WindowBuilder(intake)
+        self._source = FrameSource(intake)
         self._frames: deque[TimedFrame] = deque()
         self._timer: Timer | None = None
         self._windows.on_change = self._restart_timer
@@ -138,13 +162,13 @@ class BroadcastSender:
         if self._timer is not None:
             self._timer.cancel()
         clock = self._host.duration_clock
-        due_s = self._frames[0].time_s if self._frames else self._windows.get_next_start_s()
+        due_s = self._frames[0].time_s if self._frames else self._source.get_next_start_s()
         if due_s < math.inf:
             self._timer = clock.call_later(max(0.0, due_s - clock.get_time_s()), self._handle_timer)
 
     def _handle_timer(self) -> None:
         if not self._frames:
-            self._frames.extend(self._builder.take_frames())
-        elif self._builder.admit_frame(frame := self._frames.popleft()):
+            self._frames.extend(self._source.take_frames())
+        elif self._source.admit_frame(frame := self._frames.popleft()):
             self._host.call_after_sync(lambda: self._send_frame(frame.data))
         self._restart_timer()

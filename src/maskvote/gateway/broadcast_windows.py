@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from typing import NamedTuple
 
 import msgspec
 
@@ -17,7 +18,14 @@ WINDOW_TABLE = "broadcast_windows"
 MAX_RELATIVE_DRIFT = 50e-6  # between the clocks of a sensor and its gateway
 # Half of such an interval holds two guards, and fragments for the largest window share of 9%.
 MIN_SPLIT_INTERVAL_GUARDS = 6
-_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Its multiples spread the windows of neighboring gateways evenly.
+# Grids with such a common divisor can keep every window clear of the signal. Otherwise few windows meet it.
+MIN_SHARED_INTERVAL_S = 40
+GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Its multiples spread the windows of neighboring gateways evenly.
+
+
+class TimedFrame(NamedTuple):
+    time_s: float  # on the host's `duration_clock`
+    data: bytes
 
 
 class Audience(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -56,6 +64,7 @@ class BroadcastWindows:
         self._last_window_s = now_s = self.get_time_s()
         self._audiences = {key: value for key, value in stored.items() if 0 < key - now_s < 2 * MAX_SLEEP_S}
         self.on_change: Callable[[], None] | None = None
+        self.signal_grid_s: tuple[int, int] | None = None  # the wake-up signal's phase and interval
 
     def get_address(self, radio: RadioSettings) -> str:
         """Return the address to send to, which is empty if this gateway does not broadcast."""
@@ -73,7 +82,11 @@ class BroadcastWindows:
 
         Audiences with a base release have a second grid halfway between, unless windows could then overlap.
         """
-        phase_s = int(self.gateway_index * _GOLDEN_RATIO % 1 * interval_s)
+        phase_s = int(self.gateway_index * GOLDEN_RATIO % 1 * interval_s)
+        if self.signal_grid_s is not None:
+            signal_phase_s, shared_s = self.signal_grid_s[0], math.gcd(self.signal_grid_s[1], interval_s)
+            if shared_s >= MIN_SHARED_INTERVAL_S:
+                phase_s += (signal_phase_s + shared_s // 3 - phase_s) % shared_s
         max_guard_s = self.config.broadcast_guard_s + MAX_RELATIVE_DRIFT * MAX_SLEEP_S
         if has_base and interval_s >= MIN_SPLIT_INTERVAL_GUARDS * max_guard_s:
             phase_s += interval_s // 2

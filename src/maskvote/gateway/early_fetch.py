@@ -23,6 +23,7 @@ _READ_ONLY_SECTIONS = {
     RequestSection.REVIEW_INPUTS,
     RequestSection.REPLY_LIMIT,
     RequestSection.CAPABILITIES,
+    RequestSection.SIGNAL,
 }
 
 

@@ -27,7 +27,7 @@ class HeldVersion:
     """
 
     def __init__(self, host: Host, anchor: TrustAnchor) -> None:
-        self._host, self._anchor = host, anchor
+        self._host, self.anchor = host, anchor
         self.assignment = storage.load_row(host, ASSIGNMENT_TABLE, Assignment)
         self.release = storage.load_row(host, RELEASE_TABLE, CertifiedRelease)
         self.release_bases = ReleaseBases(self.release)
@@ -68,10 +68,10 @@ class HeldVersion:
 
     def find_rejection_reason(self, update: RoundUpdate) -> str | None:
         """Return why `update` must not replace the held state, or None."""
-        if not is_certificate_valid(self._anchor, update.certified):
+        if not is_certificate_valid(self.anchor, update.certified):
             return "invalid_certificate"
         releases = filter(None, (update.release, update.staged_release))
-        if not all(is_release_certificate_valid(self._anchor, release) for release in releases):
+        if not all(is_release_certificate_valid(self.anchor, release) for release in releases):
             return "invalid_certificate"
         if self.round is None:
             return None
@@ -80,7 +80,7 @@ class HeldVersion:
             return "stale_version"
         if update.certified.key_set.generation < self.round.certified.key_set.generation:
             return "stale_key_set"
-        cluster_id = self._anchor.cluster_id
+        cluster_id = self.anchor.cluster_id
         if offered.number == held.number and get_signed_content(cluster_id, offered) != get_signed_content(
             cluster_id, held
         ):

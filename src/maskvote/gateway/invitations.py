@@ -51,6 +51,12 @@ class RoundInvitations:
             self._invited = attempt, self._invitations.mark_invited(attempt)
         return self._invited[1]
 
+    def mark_invited_within(self, attempt: int, period_count: int) -> NDArray[np.bool_]:
+        """Return bool[n]: whether the open round or one of the next `period_count` may invite a sensor."""
+        return self.mark_invited(attempt) | (
+            self._invitations.count_sleep_periods(attempt, False) < period_count
+        )
+
     def count_sleep_periods(self, position: int, attempt: int, is_voting: bool) -> int:
         cached = self._sleep_periods.get(is_voting)
         if cached is None or cached[0] != attempt:

@@ -22,6 +22,7 @@ from maskvote.gateway.peer_duty_cycles import PeerDutyCycles
 from maskvote.gateway.report_relay import RELAY_TABLES
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.revocations import REVOCATION_TABLE, RevocationStore
+from maskvote.gateway.signal_news import SIGNAL_TABLE
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.attestations import CloudKeyAttestations
@@ -61,7 +62,7 @@ class GatewayNode:
         self._witness = Witness(host, anchor)
         self._held = HeldVersion(host, anchor)
         self._revocations = RevocationStore(host, anchor, self._witness.highest_header)
-        self.intake = VoteIntake(host, config, identity, self._held)
+        self.intake = VoteIntake(host, config, identity, self._held, node_key)
         self._districts, self._vote_log = self.intake.districts, self.intake.vote_log
         self._nonce: bytes | None = host.get_random_bytes(NONCE_SIZE_BYTES)
         self._has_partner_timeout_passed = self._has_merge_timeout_passed = False
@@ -328,6 +329,7 @@ class GatewayNode:
             self._districts.apply_assignment(assignment)
             self.intake.radio_meter.set_sensors(self._districts.sensor_districts)
             self.intake.reports.contacts.retain_sensors(self._districts.sensor_districts)
+            self.intake.signal_news.retain_sensors(self._districts.sensor_districts.keys())
         self._set_dial_targets()
         for name, identity in self._peers.items():
             if self.is_authorized(identity):
@@ -365,6 +367,8 @@ class GatewayNode:
                 self._vote_log.rewrite_votes()
             case _ if table == WINDOW_TABLE:
                 self.intake.broadcast_windows.write_row()
+            case _ if table == SIGNAL_TABLE:
+                self.intake.signal_news.write_row()
             case storage.PEER_DUTY_CYCLE_TABLE:
                 self._duty_cycles.write_row()
             case storage.SESSION_TABLE:

@@ -15,6 +15,7 @@ from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol import updates
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section
+from maskvote.protocol.signals import has_model_section
 from maskvote.protocol.varints import encode_varint
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome
@@ -111,12 +112,16 @@ class UpdateCache:
             sections = self._add_clock_sections(sections)
         if request.needs_usage:
             sections[Section.USAGE] = messages.encode_usage(intake.radio_meter.get_hourly_bytes(sensor_index))
+        sleep_s = min(plan.sleep_s, version.max_sleep_s or plan.sleep_s)
+        sections |= intake.signal_news.build_sections(
+            sensor_index, request, sleep_s, has_model_section(sections)
+        )
         reply = FetchReply(
             Outcome.UNKNOWN,
             participation,
             intake.parameters.round_period_s,
             intake.get_remaining_s(),
-            min(plan.sleep_s, version.max_sleep_s or plan.sleep_s),
+            sleep_s,
             plan.retry_periods,
         )
         return self._encode_reply(sensor_index, request, reply, sections)

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_windows import BroadcastWindows
@@ -14,6 +15,7 @@ from maskvote.gateway.radio_meter import RadioMeter
 from maskvote.gateway.replication import StatusCallback
 from maskvote.gateway.report_relay import ReportRelay
 from maskvote.gateway.rollout import AdmissionControl
+from maskvote.gateway.signal_news import SignalNews
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol.backhaul_messages import RoundSchedule, RoundUpdate
 from maskvote.protocol.config import GatewayConfig
@@ -31,6 +33,7 @@ from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus, is_payload_size_valid
 from maskvote.runtime.host import Host
 from maskvote.training.plan_radio import RadioSettings
+from maskvote.training.plan_signal import SignalPlan, plan_signal
 
 
 class VoteIntake:
@@ -40,7 +43,14 @@ class VoteIntake:
     certified: CertifiedVersion
     vote_size_bytes: int
 
-    def __init__(self, host: Host, config: GatewayConfig, identity: Identity, held: HeldVersion) -> None:
+    def __init__(
+        self,
+        host: Host,
+        config: GatewayConfig,
+        identity: Identity,
+        held: HeldVersion,
+        node_key: Ed25519PrivateKey,
+    ) -> None:
         self.host, self.generation, self._held = host, identity.generation, held
         self.is_serving, self.review = False, held.review
         self.release_bases = held.release_bases
@@ -61,6 +71,9 @@ class VoteIntake:
         self.admission = AdmissionControl(self.duty_cycle)
         self.challenges = ChallengePriorities(host)
         self.broadcast_windows = BroadcastWindows(host, config, gateway_index)
+        self.signal_news = SignalNews(
+            host, self.broadcast_windows, node_key, held.anchor.cluster_id, self.reports.contacts
+        )
         self._deadline_s = self._leader_change_s = host.duration_clock.get_time_s()
 
     # Updates from the cloud
@@ -83,7 +96,17 @@ class VoteIntake:
         self.admission.observe_release(release_number, now_s, now_s if self.leader else self._leader_change_s)
         self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
+        self.signal_news.observe_update(self._plan_signal(), release_number, update.replanned_number)
         self._delete_last_votes()
+
+    def _plan_signal(self) -> SignalPlan | None:
+        """Return None also if the sensors poll at least as often as they would check."""
+        plan = plan_signal(self.parameters.radio)
+        poll_interval_s = max(
+            (item.invitations.cohort.plan.poll_interval_s for item in self.districts), default=0
+        )
+        is_useful = plan is not None and plan.check_interval_s < poll_interval_s
+        return plan if is_useful and self.broadcast_windows.get_address(self.duty_cycle.radio) else None
 
     def apply_schedule(self, schedule: RoundSchedule) -> None:
         if schedule.round_number == self._held.key.round_number:
@@ -110,7 +133,13 @@ class VoteIntake:
     def update_radio_use(self) -> None:
         channel_count = self.parameters.radio.channel_count if self.parameters.radio else 1
         self.radio_meter.update_use(self.parameters.round_period_s, channel_count)
-        self.radio_meter.use = replace(self.radio_meter.use, duty_cycle=self.duty_cycle.measure_duty_cycle())
+        listener_count, poller_count = self.signal_news.count_sensors()
+        self.radio_meter.use = replace(
+            self.radio_meter.use,
+            duty_cycle=self.duty_cycle.measure_duty_cycle(),
+            listener_count=listener_count,
+            poller_count=poller_count,
+        )
 
     def set_leader(self, leader: str | None) -> None:
         if leader != self.leader:
@@ -156,6 +185,10 @@ class VoteIntake:
     def get_encoded_delta(self, base_number: int) -> bytes | None:
         """Return the current levels as the leader encoded them against a recent version."""
         return self._held.deltas.get(base_number)
+
+    def get_max_sleep_s(self) -> float:
+        """Return the time within which every sleep ends that this gateway has given."""
+        return self._held.get_max_sleep_s()
 
     def get_remaining_s(self) -> float:
         return self._deadline_s - self.host.duration_clock.get_time_s()

@@ -24,6 +24,8 @@ invited. The round after `resume` waits for them.
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.rollout import RolloutSlots
 from maskvote.gateway.vote_intake import VoteIntake
@@ -112,6 +114,31 @@ class WakePlanner:
             poll_s = self._compute_regular_poll_s(district, position, remaining_s)
             sleep_s = min(plan.max_sleep_s, self._compute_candidate_sleep_s(district, position, poll_s))
         return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
+
+    def list_vote_sleeps(self, district: ServedDistrict, earliest_s: float) -> list[tuple[int, float]]:
+        """Return (sensor index, time to its vote) for each sensor that must vote before its next poll.
+
+        No time is below `earliest_s`. A sensor that the open round invites votes then, if it is still open.
+        """
+        intake, period_s = self._intake, self._intake.parameters.round_period_s
+        if not intake.certified.version.is_training:
+            return []
+        remaining_s, period_count = intake.get_remaining_s(), intake.count_later_rounds() + 1
+        is_due = district.invitations.mark_invited_within(intake.attempt, period_count)
+        if (review := district.review_invitations) is not None:
+            is_due = is_due | review.mark_invited_within(0, intake.parameters.settings.review_round_count)
+        sleeps_s = []
+        for position in np.flatnonzero(is_due).tolist():
+            sensor_index = district.roster.item(position)
+            has_voted = sensor_index in intake.vote_log.payloads
+            sleep_s: float | None = earliest_s + WAKE_WINDOW_LENGTH * period_s * district.get_wake_phase(
+                position
+            )
+            if has_voted or not intake.is_invited(sensor_index) or earliest_s >= remaining_s:
+                sleep_s = self._find_vote_sleep_s(district, position, has_voted, remaining_s)
+            if sleep_s is not None:
+                sleeps_s.append((sensor_index, max(sleep_s, earliest_s)))
+        return sleeps_s
 
     def _apply_assignment(self, poll_interval_s: float) -> None:
         parameters = self._parameters = self._intake.parameters

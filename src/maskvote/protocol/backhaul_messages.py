@@ -108,7 +108,8 @@ class RadioUse(Message, frozen=True):
     """A gateway's radio traffic during about one round period and the last hour, in bytes with headers.
 
     `hourly_top_bytes` has the busiest sensors by index, so that the cloud can add a sensor's two gateways.
-    `hourly_max_sensor_bytes` includes each StandbyRadioUse.
+    `hourly_max_sensor_bytes` includes each StandbyRadioUse. Of the sensors that have fetched from it, in any
+    of its districts, `listener_count` listen for the wake-up signal, and `poller_count` may not.
     """
 
     sensor_count: Count = 0
@@ -120,6 +121,8 @@ class RadioUse(Message, frozen=True):
     hourly_top_bytes: Annotated[dict[int, Count], msgspec.Meta(max_length=64)] = {}
     is_hour_complete: bool = False  # False within an hour of a start, or a change of a district's gateways
     duty_cycle: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # in the last hour
+    listener_count: Count = 0
+    poller_count: Count = 0
 
 
 class RadioReport(Message, frozen=True, tag=69):
@@ -257,6 +260,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     `next_cohorts` has each district's part of the next schedule's cohort, between two schedules.
     `assignment_patch` replaces `assignment`. Its base is the held (generation, Assignment) as MessagePack.
     `stage` names the sample that gets `staged_release`, which is None if the gateway holds it.
+    `replanned_number` is that of the last version whose invitations the earlier sleeps do not cover, or 0.
     """
 
     log_index: int
@@ -276,6 +280,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     stage: Stage | None = None
     staged_release: CertifiedRelease | None = None
     next_cohorts: dict[int, NextCohort] = {}
+    replanned_number: int = 0
 
 
 class RoundPreparation(Message, frozen=True, tag=53):

@@ -79,6 +79,8 @@ class Section(IntEnum):
     VERSION = 1
     RELEASE = 2
     CLOCK = 3
+    SIGNAL_CLOCK = 4
+    SIGNAL_SETTINGS = 5
     CAPABILITIES = 6
     USAGE = 7
     RECEIPT = 8
@@ -101,6 +103,7 @@ class RequestSection(IntEnum):
     REPLY_LIMIT = 3
     DEVICE = 4
     CAPABILITIES = 5
+    SIGNAL = 6
     UNANSWERED = 7
     CLOCK_NONCE = 8
 

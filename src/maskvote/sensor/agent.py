@@ -24,6 +24,7 @@ from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.report_queries import send_backlog
 from maskvote.sensor.reporter import Reporter
 from maskvote.sensor.review_inputs import ReviewInputs
+from maskvote.sensor.signal_listener import SignalListener
 from maskvote.sensor.state import SensorStore
 from maskvote.sensor.wake_timing import WakeTiming
 
@@ -36,7 +37,7 @@ class WakeResult(Enum):
     NOT_INVITED = 4
     UNREACHABLE = 5
     OVER_BUDGET = 6
-    LISTENED = 7  # to a broadcast window, without a fetch
+    LISTENED = 7  # to a broadcast window or for the wake-up signal, without a fetch
 
 
 DoneCallback = Callable[[WakeResult], None]
@@ -80,6 +81,9 @@ class SensorAgent:
         )
         self.votes = PendingVotes(store, link)
         self.listener = BroadcastListener(store, config, self.settings, self.models, self.budget, self.timing)
+        self.signal = SignalListener(
+            store, config, enrollment.cluster_id, self.budget, self.timing, self.listener
+        )
         self._fetcher = Fetcher(
             store,
             enrollment,
@@ -90,6 +94,7 @@ class SensorAgent:
             self.reporter,
             self.votes,
             self.listener,
+            self.signal,
             self.device,
         )
         self._last_gateway: int | None = None
@@ -123,6 +128,7 @@ class SensorAgent:
         self._is_stopped = True
         self._link.cancel_wait()
         self.listener.stop()
+        self.signal.stop()
         self._save_clocks()
 
     def fetch(self, on_done: DoneCallback) -> None:
@@ -137,6 +143,17 @@ class SensorAgent:
     def receive_broadcast(self, on_done: DoneCallback) -> None:
         """Call this at `listener.get_window_time_s()`, outside a wake."""
         self.listener.start_window(partial(self._finish_window, on_done))
+
+    def check_signal(self, on_done: DoneCallback) -> None:
+        """Call this at `signal.get_check_time_s()`, outside a wake."""
+        release_number = self.models.verified_release_number
+
+        def finish_check(has_listened: bool) -> None:
+            if not has_listened:
+                return self._deliver_result(on_done, WakeResult.LISTENED)
+            self._finish_window(on_done, self.models.verified_release_number > release_number)
+
+        self.signal.start_check(finish_check)
 
     def send_reports(self, on_done: Callable[[], None]) -> None:
         """Send the due batches to the gateway in use, outside a wake."""

@@ -131,7 +131,7 @@ class BroadcastListener:
             announcement.interval_s,
             announcement.window_count,
             announcement.replaces_download and was_asked,
-            self._compute_allowance_s(),
+            self.compute_allowance_s(),
         )
         checks = announcement.checks
         if was_asked and checks and announcement.listening_s and self._can_receive(checks.layout):
@@ -184,12 +184,16 @@ class BroadcastListener:
             self.plan.wake_s = self._timing.next_wake_s
         save_plan(self._store, self.plan)
 
+    def discard_plan(self) -> None:
+        """Call this when the release has arrived outside the windows."""
+        self._set_plan(None)
+
     def _set_plan(self, plan: BroadcastPlan | None) -> None:
         if plan is not self.plan:
             self.plan, self._partial_object = plan, None
             self.save_rows()
 
-    def _compute_allowance_s(self) -> float:
+    def compute_allowance_s(self) -> float:
         bits_per_second, datagram_bytes = self._config.bits_per_second, self._config.max_datagram_bytes
         size_bytes = self._settings.weight_count // 8 + OBJECT_OVERHEAD_BYTES
         count = math.ceil(size_bytes / (datagram_bytes - FRAGMENT_OVERHEAD_BYTES))
@@ -197,10 +201,12 @@ class BroadcastListener:
         window_s = broadcasts.compute_beacon_timeout_s(bits_per_second) + 3 * self._config.broadcast_jitter_s
         return ALLOWED_OBJECT_COUNT * count * frame_s + MAX_SILENT_WINDOW_COUNT * window_s
 
+    def can_use_object(self, content: BroadcastObject) -> bool:
+        is_newer = content.kind == Section.RELEASE and content.number > self._models.verified_release_number
+        return is_newer and self._can_receive(content.layout)
+
     def _select_fragments(self, content: BroadcastObject) -> FragmentSet | None:
-        if content.kind != Section.RELEASE or content.number <= self._models.verified_release_number:
-            return None
-        if not self._can_receive(content.layout):
+        if not self.can_use_object(content):
             return None
         checks = self.plan.checks if self.plan else None
         is_checked = checks is not None and checks.layout == content.layout
@@ -219,7 +225,7 @@ class BroadcastListener:
         """A forged beacon may have used up the allowance, so it is renewed, once."""
         if plan.checks is not None and not plan.ignores_beacons:
             plan.ignores_beacons = True
-            plan.allowance_s = CHECKED_ALLOWANCE_FACTOR * self._compute_allowance_s()
+            plan.allowance_s = CHECKED_ALLOWANCE_FACTOR * self.compute_allowance_s()
 
     def _end_window(self, plan: BroadcastPlan, reservation: Reservation, on_done: WindowCallback) -> None:
         reception, self._reception, bits_per_second = self._reception, None, self._config.bits_per_second
@@ -228,7 +234,7 @@ class BroadcastListener:
         plan.allowance_s -= reception.listening_s
         beacon, fragments = reception.beacon, reception.fragments
         plan.silent_count = 0 if beacon or reception.has_checked_fragment else plan.silent_count + 1
-        is_received = fragments is not None and not fragments.missing_count and self._apply_object(fragments)
+        is_received = fragments is not None and not fragments.missing_count and self.apply_object(fragments)
         plan.replaces_download &= not is_received
         if is_received and plan.checks is not None:
             plan.checks, plan.window_count = None, 0
@@ -257,7 +263,8 @@ class BroadcastListener:
                 self._timing.advance_wake(plan.interval_s * (1 + host.get_random_bytes(1)[0]) / 256)
         self.save_rows()
 
-    def _apply_object(self, fragments: FragmentSet) -> bool:
+    def apply_object(self, fragments: FragmentSet) -> bool:
+        """Return whether the complete `fragments` had a release, which is then stored."""
         self._partial_object = None
         try:
             is_valid = self._models.apply_broadcast(decode_sections(fragments.decode_object(), Section))

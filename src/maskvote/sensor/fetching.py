@@ -29,6 +29,7 @@ from maskvote.sensor.pending_votes import PendingVotes
 from maskvote.sensor.report_queries import finish_reports, send_backlog
 from maskvote.sensor.reporter import Reporter
 from maskvote.sensor.review_inputs import ReviewInputs
+from maskvote.sensor.signal_listener import SignalListener
 from maskvote.sensor.state import SensorStore
 
 _INCOMPATIBILITIES = {
@@ -50,6 +51,7 @@ class Fetcher:
     reporter: Reporter
     votes: PendingVotes
     listener: BroadcastListener
+    signal: SignalListener
     device: DeviceStatus
     is_revoked: bool = False  # All gateways have said so, with authentication, in the last failed fetch.
     _consulted: tuple[int, ...] = ()  # the gateways whose usage this run has applied
@@ -96,6 +98,7 @@ class Fetcher:
                 if download is None and not has_more_labels:
                     link.failover.record_check(index, link.timing.handle_reply(reply) or is_suspect)
                     self.listener.handle_reply(index, reply, header_time_s, request.prefers_broadcast)
+                    self.signal.handle_reply(index, reply, header_time_s)
                     return index, reply
                 plan, replies = [(other, None) for other in link.failover.list_gateways(index)], {}
         self._record_refusals()
@@ -164,6 +167,7 @@ class Fetcher:
         self, gateway_index: int, request: FetchRequest, max_size_bytes: int
     ) -> tuple[FetchRequest, Report | None]:
         request, report = self.reporter.extend_request(gateway_index, request, max_size_bytes)
+        request = self.signal.extend_request(gateway_index, request, max_size_bytes)
         if self.link.clients[gateway_index].is_early:  # A gateway stores the other sections.
             max_size_bytes = 0
         request = self.link.unanswered.extend_request(request, max_size_bytes)

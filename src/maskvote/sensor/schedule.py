@@ -3,6 +3,7 @@
 In these situations the next wake differs from the given time:
 
 - A batch could start an alarm: soon.
+- A page of the wake-up signal lists the sensor: at the page's time.
 - Vote not `saved`: halfway to the deadline; if it is not even `received`, within a period.
 - Invited before the first scan has ended: when that scan ends.
 - No gateway answers: the first time in training, if the retry interval is one period, halfway to the
@@ -20,6 +21,7 @@ that the device was off for the printed seconds.
 """
 
 from collections.abc import Callable
+from operator import itemgetter
 
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Timer
@@ -79,11 +81,18 @@ class WakeScheduler:
         return 0.0 if self._wake_s is None else max(0.0, self._wake_s - self._clock.get_time_s())
 
     def _sleep_until(self, wake_s: float) -> None:
-        self._wake_s, window_s = wake_s, self._agent.listener.get_window_time_s()
-        delay_s = max(0.0, min(wake_s, window_s) - self._clock.get_time_s())
-        self._timer = self._clock.call_later(
-            delay_s, self._start_window if window_s < wake_s else self._start_wake
+        self._wake_s = wake_s
+        time_s, start = min(
+            (wake_s, self._start_wake),
+            (self._agent.listener.get_window_time_s(), self._start_window),
+            (self._agent.signal.get_check_time_s(), self._start_check),
+            key=itemgetter(0),
         )
+        self._timer = self._clock.call_later(max(0.0, time_s - self._clock.get_time_s()), start)
+
+    def _start_check(self) -> None:
+        self._wake_s = None
+        self._agent.check_signal(self._end_wake)
 
     def _start_window(self) -> None:
         self._wake_s = None

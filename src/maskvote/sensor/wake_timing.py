@@ -153,6 +153,12 @@ class WakeTiming:
     def advance_wake(self, delay_s: float) -> None:
         self.next_wake_s = min(self.next_wake_s, self._host.duration_clock.get_time_s() + delay_s)
 
+    def schedule_paged_wake(self, time_s: float) -> None:
+        """Advance the next wake to `time_s`, and repeat it each period if it fails, as for any vote."""
+        if time_s < self.next_wake_s:
+            self.next_wake_s, self._row.retry_periods = time_s, 1
+            self.save_rows()
+
     def schedule_vote_retry(self, version_number: int) -> None:
         """Add one wake per round, halfway to the deadline."""
         remaining_s = self.deadline_s - self._host.duration_clock.get_time_s()

@@ -43,6 +43,7 @@ CREDIT_LIFETIME_S, DUTY_CYCLE_MARGIN_S = 360.0, 40.0
 PLANNED_DUTY_SHARE = 0.85  # of the sustained duty cycle; the rest is for retries, reports and broadcasts
 
 MAX_POLL_INTERVAL_S = 11 * 3600.0  # Sensors accept a sleep of at most 12 h.
+DEFAULT_CHECK_INTERVAL_S = 7200
 MIN_BROADCAST_SENSOR_COUNT = 128  # A gateway that serves fewer sensors sends releases by unicast.
 BROADCAST_REPAIR_SHARE = 0.002  # of the sensors, which download a broadcast release by unicast
 
@@ -63,6 +64,19 @@ class RadioSettings(msgspec.Struct, frozen=True):
     gateway_duty_cycle: float = 1.0
     broadcast_address: str = ""
     poll_interval_s: float | None = None
+    # The default is not stored, so that assignments keep the bytes which gateways of 0.5.0 patch.
+    configured_check_interval_s: int | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def check_interval_s(self) -> int:
+        """The time between a sensor's checks for the wake-up signal; 0 turns the signal off."""
+        interval_s = self.configured_check_interval_s
+        return DEFAULT_CHECK_INTERVAL_S if interval_s is msgspec.UNSET else interval_s
+
+    @property
+    def broadcast_copy_count(self) -> int:
+        """How often a gateway transmits each broadcast frame."""
+        return self.channel_count
 
     @property
     def sustained_duty_cycle(self) -> float:

@@ -10,7 +10,8 @@ from functools import partial
 
 import msgspec
 
-from maskvote.gateway.broadcast_sender import TimedFrame, WindowBuilder
+from maskvote.gateway.broadcast_sender import FrameSource
+from maskvote.gateway.broadcast_windows import TimedFrame
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.runtime.sockets import ReplyRoute, send_reply
 from maskvote.simulation.cluster.logical_clock import LogicalClock
@@ -37,7 +38,7 @@ class WindowServer:
 
     def __init__(self, intake: VoteIntake, clock: LogicalClock) -> None:
         self._host, self._windows, self._clock = intake.host, intake.broadcast_windows, clock
-        self._builder = WindowBuilder(intake)
+        self._builder = FrameSource(intake)
         self._sent: deque[Window] = deque(maxlen=RETAINED_WINDOW_COUNT)
         self._answer = b""
         self._windows.on_change = self._publish_next_start
@@ -50,7 +51,7 @@ class WindowServer:
         _, start_s, end_s, offset = _QUERY.unpack(data)
         if offset == 0:
             windows = [window for window in self._sent if window.frames[-1].time_s >= start_s]
-            while (window_s := self._windows.get_next_start_s()) <= end_s:
+            while (window_s := self._builder.get_next_start_s()) <= end_s:
                 if frames := self._transmit_window(window_s):
                     windows.append(Window(window_s, frames, True))
                     self._sent.append(Window(window_s, frames, False))
@@ -69,7 +70,7 @@ class WindowServer:
         return self._clock.call_at_time(frame.time_s, partial(self._builder.admit_frame, frame))
 
     def _publish_next_start(self) -> None:
-        get_shared_state().window_times_s[self._windows.gateway_index] = self._windows.get_next_start_s()
+        get_shared_state().window_times_s[self._windows.gateway_index] = self._builder.get_next_start_s()
 
 
 async def fetch_windows(
