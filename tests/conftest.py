@@ -3,6 +3,7 @@
 import os
 from itertools import islice
 
+import pytest
 from hypothesis import settings
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -14,6 +15,25 @@ SLOW_TEST_FILES = (
     "tests/benchmarks/test_disputed_sounds.py",
     "tests/model/test_known_limits.py",
 )
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item, call):
+    """An expected failure is strict, and counts only in the test's body, by default as an AssertionError.
+
+    The helpers that wait raise other types, so a timeout in the set-up fails the test.
+    """
+    report = yield
+    marker = item.get_closest_marker("xfail")
+    if marker is None or not hasattr(report, "wasxfail"):
+        return report
+    if call.excinfo is None:
+        report.longrepr = f"the expected failure has passed: {report.wasxfail}"
+    elif call.when == "call" and isinstance(call.excinfo.value, marker.kwargs.get("raises", AssertionError)):
+        return report
+    report.outcome = "failed"
+    del report.wasxfail
+    return report
 
 
 def pytest_collection_modifyitems(items):

@@ -140,7 +140,8 @@ class LogCluster:
         """Return the simulated seconds that passed."""
         start_s = self.scheduler.now_s
         reasons = lambda: [cloud.node and cloud.node.get_wait_reason() for cloud in self.clouds]  # noqa: E731
-        assert self.scheduler.run_for(timeout_s, condition), f"timeout; wait reasons: {reasons()}"
+        if not self.scheduler.run_for(timeout_s, condition):
+            raise TimeoutError(f"after timeout_s = {timeout_s}; wait reasons: {reasons()}")
         return self.scheduler.now_s - start_s
 
     def find_leader(self):

@@ -111,12 +111,13 @@ def test_release_removes_most_of_a_backdoor_with_a_smooth_noise(fleet):
     assert poisoned_recall >= honest_recall - 2 * MAX_LOSS_POINTS
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="it hides up to 4%, depending on the processor's rounding"
-)
+@known_issue
 def test_backdoor_with_a_smooth_noise_hides_at_most_3_percent_of_the_triggered_leaks(fleet):
-    honest_recall, poisoned_recall = fleet.measure_backdoor("smooth_wide", True, "recall")
-    assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
+    """A single fleet can pass by chance, so the limit must hold for each of five. The first miss ends it."""
+    for seed in (None, 1, 2, 3, 4):
+        trained = fleet if seed is None else TrainedFleet("none+n400+d8+field", seed)
+        honest_recall, poisoned_recall = trained.measure_backdoor("smooth_wide", True, "recall")
+        assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
 
 
 @known_issue

@@ -52,7 +52,7 @@ def wait_until(condition, description):
             if value := condition():
                 return value
         time.sleep(0.1)
-    raise AssertionError(f"timeout while waiting for {description}")
+    raise TimeoutError(f"timeout while waiting for {description}")
 
 
 def create_trusted_clips(seed=0):

@@ -16,7 +16,7 @@ from maskvote.simulation import fleet_data
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.evasions import EVASIONS
 from maskvote.simulation.attacks.kinds import KINDS
-from maskvote.simulation.attacks.orthogonal_votes import ORTHOGONAL_STRENGTH
+from maskvote.simulation.attacks.orthogonal_votes import ORTHOGONAL_STRENGTH, _craft_signs
 from maskvote.simulation.attacks.placement import create_adversary
 from maskvote.simulation.attacks.trigger import TRIGGERS, add_trigger
 from maskvote.simulation.attacks.validation import validate_attack
@@ -133,6 +133,14 @@ def test_orthogonal_votes_push_toward_the_target_without_pairwise_correlation():
     # Equal votes with the same push would have a mean product of rows.mean() ** 2.
     assert rows.mean() > 0.2
     assert abs(pair_products.mean()) < 0.2 * rows.mean() ** 2
+
+
+def test_a_lone_orthogonal_attacker_that_observes_only_itself_pushes_toward_the_target():
+    rng = np.random.default_rng(1)
+    thresholds = rng.uniform(-1, 1, (1, 4096)).astype(np.float32)
+    honest, target = thresholds - np.sign(thresholds), np.sign(rng.normal(size=4096)).astype(np.float32)
+    signs = _craft_signs(thresholds, honest[0], honest / np.linalg.norm(honest), 2 * target, rng)
+    assert ((signs + thresholds - honest) * target).mean() > 0.5
 
 
 def test_attack_that_avoids_the_drift_has_no_component_along_it():

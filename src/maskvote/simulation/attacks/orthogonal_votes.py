@@ -12,6 +12,7 @@ from maskvote.training.vote import VALUE_SCALE, decode_votes, encode_votes, get_
 ORTHOGONAL_STRENGTH = 0.5  # the attack strength at which the votes are exactly uncorrelated
 # -1 gives the decoded values the honest variance of 1/3, and +1 the largest possible variance of 7/3.
 VOTE_ENERGY = -0.4  # gives 0.9, just below the energy limit of the filter
+HONEST_VARIANCE = 1 / 3
 DECORRELATION_STEP_COUNT, DECORRELATION_RATE = 12, 0.25
 
 
@@ -34,6 +35,8 @@ def _craft_signs(
     noise = rng.uniform(-1, 1, thresholds.shape).astype(np.float32)
     priorities = VOTE_ENERGY * thresholds + (1.2 - abs(VOTE_ENERGY)) * noise
     energy = float(np.var(_select_signs(priorities, thresholds, honest_mean) + thresholds - honest_mean))
+    # A lone attacker that observes only its own vote has no deviation from that mean, and so no shift.
+    energy = max(energy, HONEST_VARIANCE)
     column_means = honest_mean + (energy / len(thresholds)) ** 0.5 * shift
     observed_gram = (observed @ observed.T).astype(np.float64)
     observed_gram += (1e-5 * np.trace(observed_gram) / len(observed) + 1e-9) * np.eye(len(observed))
