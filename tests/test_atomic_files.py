@@ -155,3 +155,12 @@ def test_output_is_created_below_a_file_system_without_syncs(tmp_path, monkeypat
     with create_directory(tmp_path / "output") as staged:
         (staged / "key").touch()
     assert list_names(tmp_path / "output") == ["key"]
+
+
+def test_the_root_of_a_new_volume_counts_as_empty(tmp_path):
+    (tmp_path / "lost+found").mkdir()
+    with create_directory(tmp_path) as directory:
+        (directory / "key").touch()
+    assert sorted(entry.name for entry in tmp_path.iterdir()) == ["key", "lost+found"]
+    with pytest.raises(InputError, match="it has 'key'"), create_directory(tmp_path):
+        pass

@@ -21,6 +21,7 @@ from typing import BinaryIO
 from maskvote.errors import InputError
 
 PRIVATE_FILE_MODE, PRIVATE_DIRECTORY_MODE = 0o600, 0o700
+RECOVERY_DIRECTORY_NAME = "lost+found"  # A new ext4 volume has it, and still counts as empty.
 MAX_STAGED_NAME_LENGTH = 60  # characters of up to 4 bytes, within the 255 bytes of a file name
 # Above this many paths, one syncfs(2) is faster than an fsync(2) for each.
 MAX_SEPARATE_SYNC_COUNT = 256
@@ -71,7 +72,10 @@ def create_directory(path: Path, is_private: bool = False) -> Iterator[Path]:
         create_synced_directory(target.parent, 0o777)
         # A rename cannot replace these directories, so their entries are renamed into them instead.
         is_fixed = target.exists() and (
-            target.is_mount() or target == Path.cwd() or not os.access(target.parent, os.W_OK)
+            target.is_mount()
+            or (target / RECOVERY_DIRECTORY_NAME).exists()
+            or target == Path.cwd()
+            or not os.access(target.parent, os.W_OK)
         )
         mode = PRIVATE_DIRECTORY_MODE if is_private else 0o777
         with _stage_output(target / target.name if is_fixed else target, mode, True) as (staged, descriptor):
@@ -91,8 +95,11 @@ def require_empty_directory(path: Path) -> None:
     """Raise InputError unless `path` is absent or empty, so that no key is overwritten."""
     with _report_errors(path, "cannot write the output directory"):
         staged_name = _get_staged_path(Path(os.path.realpath(path))).name
-        if path.exists() and any(entry.name != staged_name for entry in path.iterdir()):
-            raise InputError(f"{path}: the output directory is not empty")
+        entries = path.iterdir() if path.exists() else ()
+        if name := next(
+            (e.name for e in entries if e.name not in (staged_name, RECOVERY_DIRECTORY_NAME)), None
+        ):
+            raise InputError(f"{path}: the output directory is not empty; it has {name!r}")
 
 
 def create_synced_directory(directory: Path, mode: int = PRIVATE_DIRECTORY_MODE) -> None:

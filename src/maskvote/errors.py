@@ -40,6 +40,10 @@ def report_error(error: BaseException) -> int:
         error = StorageError(
             f"cannot read or write {error.filename or 'a file or the output'}: {error.strerror}"
         )
+    if isinstance(error, FileNotFoundError) and str(error.strerror).startswith(
+        "No usable temporary directory"
+    ):
+        error = StorageError(f"{error.strerror}; set TMPDIR to a writable directory")  # from `tempfile`
     status = next((status for kind, status in EXIT_STATUSES.items() if isinstance(error, kind)), None)
     with suppress(OSError):  # Standard error may be on the disk that failed.
         if status is None:

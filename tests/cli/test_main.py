@@ -94,3 +94,27 @@ def test_init_and_configure_accept_the_same_range(option):
         for command in ("init", "configure")
     )
     assert init_range == configure_range
+
+
+def run_patched_cli(code):
+    """`code` must replace `create_app`."""
+    program = f"import os, signal, tempfile, time\nfrom maskvote.cli import main\n{code}\nmain.run_cli()"
+    return subprocess.run(
+        [sys.executable, "-c", program], capture_output=True, text=True, check=False, timeout=60
+    )
+
+
+def test_sigterm_ends_a_containers_first_process():
+    result = run_patched_cli(
+        "os.getpid = lambda: 1; signal.signal(signal.SIGTERM, signal.SIG_IGN)\n"
+        "main.create_app = lambda: lambda **_: signal.raise_signal(signal.SIGTERM)"
+    )
+    assert result.returncode == 143
+
+
+def test_a_missing_temporary_directory_is_named():
+    result = run_patched_cli(
+        "tempfile._candidate_tempdir_list = lambda: []; tempfile.tempdir = None\n"
+        "main.create_app = lambda: lambda **_: tempfile.gettempdir()"
+    )
+    assert result.returncode == 4 and "set TMPDIR" in result.stderr

@@ -8,6 +8,7 @@ from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -412,3 +413,12 @@ def test_a_client_keeps_its_credential_while_the_files_are_replaced(tmp_path, ca
         client.reload_credential()
         cluster.run("operators", "revoke", "first")
         assert fetch_event_page(client, None, None)
+
+
+def test_a_user_without_a_home_directory_is_asked_for_a_state_file(clock, monkeypatch):
+    monkeypatch.delenv("XDG_STATE_HOME", raising=False)
+    monkeypatch.setattr(Path, "home", Mock(side_effect=RuntimeError))
+    with pytest.raises(InputError, match="pass --state-file"):
+        event_commands.run_forward_command(
+            SimpleNamespace(client=FakeClient(clock, [], 0)), "http://127.0.0.1:9/"
+        )

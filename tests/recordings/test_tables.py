@@ -1,6 +1,7 @@
 import csv
 import io
 import re
+from datetime import datetime
 
 import pytest
 from hypothesis import given, settings
@@ -9,6 +10,7 @@ from hypothesis import strategies as st
 from maskvote.cloud.state.sensor_names import NameIndex
 from maskvote.errors import InputError
 from maskvote.recordings import tables
+from maskvote.recordings.dates import parse_dates
 from maskvote.recordings.sensor_ids import find_respelled_sensor
 from maskvote.recordings.tables import (
     normalize_identifier,
@@ -460,3 +462,10 @@ def test_an_id_that_an_earlier_release_stored_is_found_by_its_normalized_spellin
     index = NameIndex(['="007"', "5.00", "5", "9.00", "9.0000"])
     index.add_names()
     assert [index.indexes.get(key) for key in ("007", "5", "5.00", "9", "9.00")] == [0, 2, 1, None, 3]
+
+
+def test_only_midnight_may_have_the_hour_24(tmp_path):
+    table = read_bytes(tmp_path, "end\n31.12.2030 24:00:00\n2031-03-02T24:00\n", ["end"])
+    assert parse_dates(table, ["end"], None) == [[datetime(2031, 1, 1), datetime(2031, 3, 3)]]
+    with pytest.raises(InputError, match="line 3"):
+        parse_dates(read_bytes(tmp_path, "end\n2031-03-02 24:00\n2031-03-02 24:30\n", ["end"]), ["end"], None)

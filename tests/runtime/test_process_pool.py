@@ -56,3 +56,12 @@ def test_a_killed_worker_cancels_no_future_while_the_pool_breaks(monkeypatch):
     with pytest.raises(StalledError, match="was killed"):
         process_pool.map_in_processes(os._exit, [1] * 2, 2)
     assert threading.current_thread() not in cancellations
+
+
+def test_jobs_run_in_this_process_without_shared_memory(monkeypatch):
+    def fail_creation(*_):
+        raise FileNotFoundError(2, "No such file or directory")
+
+    monkeypatch.setattr(process_pool, "count_usable_cores", lambda: 2)
+    monkeypatch.setattr("multiprocessing.synchronize.SemLock.__init__", lambda *_, **__: fail_creation())
+    assert map_in_processes(abs, [-1, -2], 2) == [1, 2]

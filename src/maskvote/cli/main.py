@@ -78,6 +78,8 @@ def _exit_after_error(status: int) -> None:
 def run_cli() -> None:
     # OpenBLAS starts its threads when NumPy is imported. Parallelism here comes from processes.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    if os.getpid() == 1:  # The kernel applies no default action to a container's first process.
+        signal.signal(signal.SIGTERM, lambda number, _: os._exit(128 + number))
     if isinstance(sys.stdout, io.TextIOWrapper):  # Users' names may be outside the locale's encoding.
         sys.stdout.reconfigure(errors="backslashreplace")
     try:

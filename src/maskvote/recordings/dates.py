@@ -89,7 +89,8 @@ def _split_minutes(cell: str) -> tuple[str, timedelta]:
     head, _, tail = cell.partition(":")
     durations = _get_minute_durations()
     match = durations.get(tail[:5]) or durations.get(tail[:2])
-    if match is None or head[-3:-2] in "+-":  # After a sign, the colon belongs to a UTC offset.
+    # After a sign, the colon belongs to a UTC offset. The hour 24 has no minutes.
+    if match is None or head[-3:-2] in "+-" or head.endswith("24"):
         return cell, timedelta()
     zeros, elapsed = match
     return f"{head}:{zeros}{tail[len(zeros) :]}", elapsed
@@ -153,6 +154,8 @@ def _parse_date(text: str, orders: _Orders, is_year_last: bool) -> date:
             f"{MAX_WESTERN_OFFSET_HOURS} west"
         )
     zone = _get_zone(sign, offset_hours, offset_minutes) if sign else UTC if utc_name else None
+    if (hours, int(minute), int(second or 0)) == (24, 0, 0):  # ISO 8601 and SAP write a day's end so.
+        day, hours = day + timedelta(days=day < date.max), 0
     return datetime(day.year, day.month, day.day, hours, int(minute), int(second or 0), tzinfo=zone)
 
 

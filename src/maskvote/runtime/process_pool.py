@@ -43,12 +43,21 @@ def start_jobs(
     worker_count = min(max_worker_count, count_usable_cores(), len(jobs))
     retain_freed_memory()
     with threadpool_limits(1):
-        if worker_count <= 1 or multiprocessing.current_process().daemon:  # A daemon cannot have children.
+        if worker_count <= 1 or not _can_open_pool():
             yield map(function, jobs)
             return
         with open_pool(worker_count) as pool:
             chunks = (jobs[start : start + chunk_size] for start in range(0, len(jobs), chunk_size))
             yield _iterate_results(deque(pool.submit(_run_chunk, function, chunk) for chunk in chunks))
+
+
+def _can_open_pool() -> bool:
+    """A daemon cannot have children, and a pool's POSIX semaphores need a writable /dev/shm."""
+    try:
+        multiprocessing.get_context("fork").Lock()
+    except OSError:
+        return False
+    return not multiprocessing.current_process().daemon
 
 
 def _run_chunk(function: Callable[[JobT], ResultT], jobs: Sequence[JobT]) -> list[ResultT]:
