@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -131,3 +132,12 @@ def test_retrain_waits_only_for_the_rest_of_an_earlier_poll_interval(idle_s, exp
     cluster.scheduler.run_for(idle_s)
     cluster.run_command(commands.Retrain())
     assert cluster.state.open_round.wait_s == pytest.approx(expected_wait_s, abs=5)
+
+
+def test_the_common_channel_is_stored_only_once_it_is_configured():
+    """A gateway of 0.5.0 hashes its own encoding of the radio settings."""
+    cluster = Cluster()
+    cluster.run_command(commands.Configure(broadcast_address="127.255.255.255:5684"))
+    assert b"has_common_channel" not in msgspec.msgpack.encode(cluster.state.next_parameters.radio)
+    cluster.run_command(commands.Configure(has_common_channel=True))
+    assert replace(cluster.state.next_parameters.radio, channel_count=5).broadcast_copy_count == 1

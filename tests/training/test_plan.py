@@ -18,6 +18,7 @@ FULL_SIZE = np.array(draw_district_sizes(1, 200_000, 400, 1.8, 7000))
 UNLICENSED = {
     "gateway_duty_cycle": 0.1,
     "broadcast_address": "127.255.255.255:5684",
+    "has_common_channel": True,
 }
 
 

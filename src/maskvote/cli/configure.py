@@ -7,7 +7,12 @@ import typer
 
 from maskvote.cli.operator_options import FleetSession
 from maskvote.cli.output import print_json
-from maskvote.cli.radio_options import BroadcastAddress, GatewayDutyCycle, validate_radio_options
+from maskvote.cli.radio_options import (
+    BroadcastAddress,
+    CommonChannel,
+    GatewayDutyCycle,
+    validate_radio_options,
+)
 from maskvote.errors import InputError
 from maskvote.training.plan_radio import MAX_POLL_INTERVAL_S
 
@@ -61,6 +66,7 @@ def run_configure_command(
     ] = None,
     gateway_duty_cycle: GatewayDutyCycle = None,
     broadcast_address: BroadcastAddress = None,
+    has_common_channel: CommonChannel = None,
     poll_interval_s: Annotated[
         float | None, typer.Option(help="Seconds between an idle sensor's polls. 0: fit the fleet.")
     ] = None,
@@ -95,6 +101,7 @@ def run_configure_command(
         retrain_interval_days,
         retrain_labelled_sensors,
         retrains_on_drift,
+        has_common_channel=has_common_channel,
     )
     if command != Configure():
         note = "Each sensor adopts the poll interval at its next wake. " * (poll_interval_s is not None)

@@ -8,7 +8,12 @@ from typing import Annotated
 import typer
 
 from maskvote.atomic_files import create_directory, require_empty_directory
-from maskvote.cli.radio_options import BroadcastAddress, GatewayDutyCycle, validate_radio_options
+from maskvote.cli.radio_options import (
+    BroadcastAddress,
+    CommonChannel,
+    GatewayDutyCycle,
+    validate_radio_options,
+)
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, parse_time_zone
 from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, RadioSettings
@@ -50,6 +55,7 @@ def run_init_command(
     radio_channel_count: Annotated[int, typer.Option(min=1, max=10**6, help="Per gateway.")] = 1,
     gateway_duty_cycle: GatewayDutyCycle = DEFAULT_DUTY_CYCLE,
     broadcast_address: BroadcastAddress = None,
+    has_common_channel: CommonChannel = True,
     time_zone: Annotated[
         str | None,
         typer.Option(envvar="MASKVOTE_TIME_ZONE", help="Such as Europe/Oslo. Default: this machine's."),
@@ -78,6 +84,7 @@ def run_init_command(
         radio_channel_count,
         gateway_duty_cycle=gateway_duty_cycle or DEFAULT_DUTY_CYCLE,
         broadcast_address=validate_radio_options(gateway_duty_cycle, broadcast_address) or "",
+        has_common_channel=bool(has_common_channel),
     )
     require_empty_directory(output_directory)
     time_zone = parse_time_zone(_get_local_time_zone() if time_zone is None else time_zone)

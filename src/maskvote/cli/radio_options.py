@@ -16,6 +16,13 @@ BroadcastAddress = Annotated[
     str | None,
     typer.Option(help="Multicast or broadcast HOST:PORT for releases. 'none': send them by unicast."),
 ]
+CommonChannel = Annotated[
+    bool | None,
+    typer.Option(
+        "--common-channel/--no-common-channel",
+        help="The radio sends a broadcast on one channel, to which all sensors tune, not on each channel.",
+    ),
+]
 
 
 def validate_radio_options(gateway_duty_cycle: float | None, broadcast_address: str | None) -> str | None:

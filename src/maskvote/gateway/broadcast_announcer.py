@@ -22,6 +22,7 @@ from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchRequest, Section
 from maskvote.training.plan_broadcast import (
     ROLLOUT_WINDOW_COUNT,
+    has_window_room,
     is_broadcast_needed,
     select_window_interval_s,
 )
@@ -69,6 +70,7 @@ class BroadcastAnnouncer:
         self._parameters: ClusterParameters | None = None
         self._sensor_counts: Counter[int] = Counter()  # by primary gateway; empty without an address
         self._interval_s, self._spacings = 1, Spacings(0.0, 0.0, 0.0, 0.0)
+        self._has_window_room = True
         # Of the last sensors that lacked the release, by whether they had a base.
         self._request_times_s: dict[bool, dict[int, float]] = {False: {}, True: {}}
         self._release: CertifiedRelease | None = None
@@ -224,12 +226,14 @@ class BroadcastAnnouncer:
             count * self._spacings.download_s,
             self._interval_s,
             district.invitations.cohort.plan.poll_interval_s,
+            self._has_window_room,
         )
 
     def _apply_assignment(self) -> None:
         intake, radio = self._intake, self._intake.duty_cycle.radio
         self._parameters, self._interval_s = intake.parameters, get_window_interval_s(intake)
         self._spacings = compute_spacings(radio, _estimate_airtimes(intake))
+        self._has_window_room = has_window_room(radio, _estimate_airtimes(intake).release_s)
         self._sensor_counts.clear()
         self._encoded = {}
         for district in intake.districts if self._windows.get_address(radio) else ():

@@ -18,6 +18,7 @@ from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.protocol.erasure_code import ROW_COUNT, encode_fragments
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 from maskvote.runtime.host import Timer
+from maskvote.training.plan_broadcast import select_beacon_stride
 
 # Each postponement lasts one more interval after this many, so a long wait costs a sensor few beacons.
 POSTPONEMENTS_PER_STEP, MAX_POSTPONEMENT_COUNT = 2, 16
@@ -57,7 +58,10 @@ class WindowBuilder:
                 break
             frames.append(frame)
         self._intake.host.counters["broadcast_windows"] += 1
-        return frames + [TimedFrame(start_s + i * spacing_s, data) for i, data in enumerate(fragments)]
+        stride = select_beacon_stride(radio, 2 * guard_s, len(fragments) * spacing_s)
+        return frames[::stride] + [
+            TimedFrame(start_s + i * spacing_s, data) for i, data in enumerate(fragments)
+        ]
 
     def _postpone_audience(self, window_s: int, audience: Audience) -> int:
         """Announce the windows of a release that is still due. Return the time to the first one, or 0."""

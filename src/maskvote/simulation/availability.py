@@ -20,7 +20,8 @@ _REPORTING_STREAM, _MISS_STREAM, _SLOW_STREAM, _LATE_STREAM = 0xAB5E47, 0x3155, 
 class Availability:
     """`miss_rates` float[N] is 1 in a district that never reports; `is_reporting` is bool[D].
 
-    `is_slow` bool[N] marks the honest sensors of `radio.slow_share`.
+    `is_slow` bool[N] marks the honest sensors of `radio.slow_share`, and `is_polling` those of
+    `radio.polling_share`, which detect no carrier.
     """
 
     seed: int
@@ -28,6 +29,7 @@ class Availability:
     is_reporting: NDArray[np.bool_]
     adversary: Adversary
     is_slow: NDArray[np.bool_]
+    is_polling: NDArray[np.bool_]
     outage_s: float
 
 
@@ -55,10 +57,11 @@ def create_availability(
     honest = np.random.default_rng([scenario.seed, _SLOW_STREAM]).permutation(
         np.flatnonzero(~adversary.is_attacker)
     )
-    is_slow = np.zeros(len(districts), np.bool_)
+    is_slow, is_polling = np.zeros((2, len(districts)), np.bool_)
+    is_polling[honest[::-1][: round(scenario.radio.polling_share * len(honest))]] = True
     is_slow[honest[: round(scenario.radio.slow_share * len(honest))]] = True
     miss_rates, outage_s = np.where(is_reporting[districts], miss_rates, 1.0), scenario.availability.outage_s
-    return Availability(scenario.seed, miss_rates, is_reporting, adversary, is_slow, outage_s)
+    return Availability(scenario.seed, miss_rates, is_reporting, adversary, is_slow, is_polling, outage_s)
 
 
 def draw_online_sensors(

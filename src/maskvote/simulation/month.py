@@ -34,7 +34,8 @@ class MonthSample:
 
 
 def select_month_sample(availability: Availability, idle_s: float, poll_interval_s: float) -> MonthSample:
-    """Take honest sensors at even distances in the order of their districts, and slow ones separately.
+    """Take honest sensors at even distances in the order of their districts, and separately from the
+    slow ones, those that only poll, and the others.
 
     The duration is below `idle_s` only if the smallest sample would exceed POLL_BUDGET. It is then at least
     two days, so that it has a night's report and its copy.
@@ -44,7 +45,8 @@ def select_month_sample(availability: Availability, idle_s: float, poll_interval
     adversary, rng = availability.adversary, np.random.default_rng([availability.seed, _SAMPLE_STREAM])
     ordered = np.argsort(adversary.sensor_districts, kind="stable")
     honest, weights = ordered[~adversary.is_attacker[ordered]], np.zeros(len(ordered))
-    for members in (honest[availability.is_slow[honest]], honest[~availability.is_slow[honest]]):
+    kinds = np.select([availability.is_slow, availability.is_polling], [1, 2])[honest]
+    for members in (honest[kinds == kind] for kind in range(3)):
         share = len(members) / max(1, len(honest))
         if count := min(len(members), max(math.ceil(size * share), size // 4)):
             ranks = (np.arange(count) + rng.random()) * len(members) / count

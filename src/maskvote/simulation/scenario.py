@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Meta
 
 from maskvote.model.settings import MAX_WIDTH, Recipe
-from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, MIN_DUTY_CYCLE
+from maskvote.training.plan_radio import DEFAULT_CHECK_INTERVAL_S, DEFAULT_DUTY_CYCLE, MIN_DUTY_CYCLE
 from maskvote.training.round_counts import choose_min_round_count
 
 MAX_SENSOR_COUNT = 2_000_000
@@ -97,9 +97,16 @@ class RadioTable(Table, frozen=True, kw_only=True):
     max_datagram_bytes: Annotated[int, Meta(ge=64, le=65000)] = 1024
     gateway_duty_cycle: Annotated[float, Meta(ge=MIN_DUTY_CYCLE, le=1)] = DEFAULT_DUTY_CYCLE
     broadcast: bool = True
+    common_channel: bool = True
+    check_interval_s: Annotated[int, Meta(ge=0, le=86400)] = DEFAULT_CHECK_INTERVAL_S
+    polling_share: Share = 0.0
     slow_share: Share = 0.0
     reply_delay_s: Annotated[float, Meta(ge=0, le=60)] = 0.0
     clock_drift_ppm: Annotated[float, Meta(ge=0, le=1000)] = 20.0
+
+    def count_broadcast_channels(self) -> int:
+        """Broadcasts use the channels from 0 on."""
+        return 1 if self.common_channel else self.channel_count
 
 
 class BackhaulTable(Table, frozen=True, kw_only=True):

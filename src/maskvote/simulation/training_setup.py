@@ -77,6 +77,8 @@ def plan_scenario(
         table.max_datagram_bytes,
         table.gateway_duty_cycle,
         BROADCAST_ADDRESS if table.broadcast else "",
+        configured_check_interval_s=table.check_interval_s,
+        has_common_channel=table.common_channel,
     )
     cells = registry.get_cells()
     is_automatic = scenario.rounds is None and settings.round_count == scenario.get_round_count()

@@ -54,7 +54,8 @@ class RadioSettings(msgspec.Struct, frozen=True):
 
     `gateway_duty_cycle` is the share of any hour in which a gateway may transmit, summed over its channels; 1
     means no limit. Without a `broadcast_address`, releases go by unicast. A `poll_interval_s` of None is
-    fitted to the fleet.
+    fitted to the fleet. With `has_common_channel`, all sensors receive broadcasts on one channel; otherwise
+    each is repeated on every channel.
     """
 
     bits_per_second: float = 20000.0
@@ -64,8 +65,9 @@ class RadioSettings(msgspec.Struct, frozen=True):
     gateway_duty_cycle: float = 1.0
     broadcast_address: str = ""
     poll_interval_s: float | None = None
-    # The default is not stored, so that assignments keep the bytes which gateways of 0.5.0 patch.
+    # These defaults are not stored, so that assignments keep the bytes which gateways of 0.5.0 patch.
     configured_check_interval_s: int | msgspec.UnsetType = msgspec.UNSET
+    has_common_channel: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def check_interval_s(self) -> int:
@@ -76,7 +78,7 @@ class RadioSettings(msgspec.Struct, frozen=True):
     @property
     def broadcast_copy_count(self) -> int:
         """How often a gateway transmits each broadcast frame."""
-        return self.channel_count
+        return 1 if self.has_common_channel is True else self.channel_count
 
     @property
     def sustained_duty_cycle(self) -> float:

@@ -12,6 +12,8 @@ from maskvote.errors import InputError
 from maskvote.training.cohort import Indexes
 from maskvote.training.plan_broadcast import (
     ROLLOUT_WINDOW_COUNT,
+    estimate_window_s,
+    has_window_room,
     is_broadcast_needed,
     select_window_interval_s,
 )
@@ -83,7 +85,8 @@ class RolloutPlanner:
             district_sizes, district_gateways
         )
         served_counts = self._own_counts + self._adopted_counts
-        can_broadcast = bool(radio.broadcast_address) & (served_counts >= MIN_BROADCAST_SENSOR_COUNT)
+        self._has_windows = bool(radio.broadcast_address) and has_window_room(radio, airtimes.release_s)
+        can_broadcast = self._has_windows & (served_counts >= MIN_BROADCAST_SENSOR_COUNT)
         # An adopted sensor needs a session. By unicast, its slot is another sensor's, so one is deferred.
         self._rollouts_s = self._adopted_counts * spacings.session_s + np.where(
             can_broadcast,
@@ -127,7 +130,7 @@ class RolloutPlanner:
         intervals_s = window_interval_s, self.compute_poll_interval_s(round_period_s)
         counts = zip(self._polling_counts.tolist(), self._own_counts.tolist(), strict=True)
         flags = [
-            is_broadcast_needed(served, own * self._spacings.download_s, *intervals_s)
+            is_broadcast_needed(served, own * self._spacings.download_s, *intervals_s, self._has_windows)
             for served, own in counts
         ]
         return np.logical_and(flags, bool(self._radio.broadcast_address))
@@ -144,7 +147,7 @@ class RolloutPlanner:
 
         def compute_rollout_share(times: Airtimes) -> float:
             polls = self._own_counts * times.poll_s / np.minimum(slots_s, interval_s)
-            windows = channel_count * self._downlink.release_s / window_interval_s
+            windows = self._radio.broadcast_copy_count * self._downlink.release_s / window_interval_s
             downloads = self._own_counts * times.release_s / slots_s
             return float(np.where(is_broadcasting, polls + windows, downloads).max())
 
@@ -167,7 +170,14 @@ class RolloutPlanner:
         gateway, radio = int(self._rollouts_s.argmax()), self._radio
         adopted_count = int(self._adopted_counts[gateway])
         count = int(self._own_counts[gateway]) + adopted_count
-        remedies = [] if radio.broadcast_address else ["set --broadcast-address"]
+        remedies, method = [] if radio.broadcast_address else ["set --broadcast-address"], ""
+        if radio.broadcast_address and not self._has_windows:
+            method = (
+                f" by unicast, since the duty cycle cannot save the airtime of a broadcast window, "
+                f"{radio.broadcast_copy_count * estimate_window_s(radio, self._airtimes.release_s):.3g} s"
+            )
+            remedies += ["set --common-channel"] * (radio.broadcast_copy_count > 1)
+            remedies.append("use a narrower network")
         remedies.append(
             f"raise --gateway-duty-cycle from {radio.gateway_duty_cycle:g} if the band allows it"
             if radio.gateway_duty_cycle < 1
@@ -177,7 +187,7 @@ class RolloutPlanner:
         failover = f" ({adopted_count:,} of them after a failover)" if adopted_count else ""
         raise InputError(
             f"a release would take {format_duration(self.min_rollout_s)} to reach the {count:,} sensors of "
-            f"gateway {gateway}{failover}, and may take {format_duration(MAX_POLL_INTERVAL_S)}; "
+            f"gateway {gateway}{failover}{method}, and may take {format_duration(MAX_POLL_INTERVAL_S)}; "
             f"{', '.join(remedies)}, or let that gateway serve at most {max_count:,} sensors"
         )
 

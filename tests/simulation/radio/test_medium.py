@@ -33,7 +33,7 @@ class EchoGateway(asyncio.DatagramProtocol):
         self.transport = transport
 
     def datagram_received(self, data, address):
-        self.arrival_times_s.append(self.shared.gateway_times_s[0])
+        self.arrival_times_s.append(self.shared.get_arrival_time_s(0, data[2:4]))
         self.transport.sendto(data, address)
 
 
@@ -121,6 +121,11 @@ def test_sensors_defer_to_the_gateway_but_not_to_each_other(
 ):
     result = send_requests([1.0, second_time_s], channel_count=channel_count)
     assert (result.receivers, set(result.counters)) == (expected_receivers, expected_counters)
+
+
+def test_requests_that_are_relayed_together_keep_their_arrival_times():
+    """A reply's sleep and windows would otherwise be wrong by up to 1% of a period."""
+    assert send_requests([3.0, 3.2, 3.4], channel_count=3).arrival_times_s == pytest.approx([3.1, 3.3, 3.5])
 
 
 def test_gateway_clock_shows_the_arrival_time():

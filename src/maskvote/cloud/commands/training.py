@@ -193,6 +193,8 @@ def _list_radio_changes(command: Configure) -> dict[str, object]:
         parse_broadcast_address(command.broadcast_address)
     if command.poll_interval_s is not None:
         changes["poll_interval_s"] = command.poll_interval_s or None
+    if command.has_common_channel is not None:
+        changes["has_common_channel"] = command.has_common_channel
     return changes
 
 
@@ -207,6 +209,10 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
     parameters, fleet = state.next_parameters, state.next_fleet
     requested = command.rounds, command.round_period_s, command.cohort_size
     radio_changes = _list_radio_changes(command)
+    if command.has_common_channel is not None and state.awaits_upgrade:
+        raise InputError(
+            "--common-channel needs `maskvote upgrade finalize`: gateways of 0.5.0 lack the setting"
+        )
     if not (radio_changes or command.is_fitted or any(requested)):
         return parts
     if (radio := parameters.radio) is None:  # The cluster was created without a channel plan.

@@ -92,6 +92,7 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
     retrain_interval_days: Annotated[float, msgspec.Meta(ge=0, le=MAX_RETRAIN_INTERVAL_DAYS)] | None = None
     retrain_labelled_sensors: Annotated[int, msgspec.Meta(ge=0, le=MAX_SENSOR_COUNT)] | None = None
     retrains_on_drift: bool | None = None
+    has_common_channel: bool | None = None
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):

@@ -109,7 +109,7 @@ class NodeAgent:
     ) -> None:
         """Within a period the cloud's clock stands still, so a gateway's advances only for sensors."""
         if not self._window_server.answer_query(data, route):
-            arrival_s = get_shared_state().gateway_times_s[self._node.index]
+            arrival_s = get_shared_state().get_arrival_time_s(self._node.index, data[2:4])
             self.clock.call_at_time(arrival_s, partial(handle_datagram, data, route))
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:

@@ -42,7 +42,7 @@ class BroadcastReceiver:
 
     def start_listening(self, gateway_index: int, on_frame: Callable[[bytes], None]) -> None:
         medium = self._lane.medium
-        self._channel = medium.get_channel(gateway_index, self._lane.channel_index)
+        self._channel = self._lane.get_broadcast_channel(gateway_index)
         self._on_frame, self._start_s = on_frame, self._clock.get_time_s()
         if self._channel is None:
             self._clock.suspend(partial(self.start_listening, gateway_index, on_frame))
@@ -53,7 +53,7 @@ class BroadcastReceiver:
     def sample_carrier(self, gateway_index: int, on_result: Callable[[bool], None]) -> None:
         """Listen for a carrier check's time. A fade hides the gateway, as it would destroy a frame."""
         medium, start_s = self._lane.medium, self._clock.get_time_s()
-        if (channel := medium.get_channel(gateway_index, self._lane.channel_index)) is None:
+        if (channel := self._lane.get_broadcast_channel(gateway_index)) is None:
             self._clock.suspend(partial(self.sample_carrier, gateway_index, on_result))
             medium.suspended_clocks.append(self._clock)
             return

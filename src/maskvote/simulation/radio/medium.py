@@ -16,7 +16,7 @@ from maskvote.simulation.radio.relay import Exchange, GatewayRelay
 from maskvote.simulation.scenario import RadioTable
 
 # Requests on different channels of one gateway are relayed together if they arrive within this share of a
-# period, so that the gateway can store their votes with one sync. It sees them all at the earliest time.
+# period, so that the gateway can store their votes with one sync. It sees each at its own time.
 LOOKAHEAD_SHARE = 0.01
 ROUNDING_MARGIN_S = 1e-5  # keeps consecutive frames of a window from overlapping
 
@@ -48,6 +48,11 @@ class Lane:
     channel_index: int
     queue: EventQueue
     arrival: Arrival | None = None
+
+    def get_broadcast_channel(self, gateway_index: int) -> Channel | None:
+        """Return None if the current run does not reach the gateway."""
+        channel_count = self.medium.environment.radio.count_broadcast_channels()
+        return self.medium.get_channel(gateway_index, self.channel_index % channel_count)
 
 
 class Medium:
@@ -119,19 +124,21 @@ class Medium:
         earliest_times_s = {arrival.gateway_index: time_s for time_s, arrival in arrivals[::-1]}
         for index, time_s in earliest_times_s.items():
             self.environment.shared.gateway_times_s[index] = time_s  # It decreases for a resumed sensor.
+        for time_s, arrival in arrivals:
+            arrival.exchange.delay_s = time_s - earliest_times_s[arrival.gateway_index]
         await self.environment.relay.run_exchanges([arrival.exchange for _, arrival in arrivals])
         for _, arrival in arrivals:
             arrival.on_replies(arrival.exchange.replies)
 
     async def _add_windows(self, gateway_index: int, start_s: float, end_s: float) -> None:
-        """Put the gateway's broadcast windows on each of its channels, and meter them."""
+        """Put the gateway's broadcast windows on its broadcast channels, and meter them."""
         environment, radio = self.environment, self.environment.radio
         if environment.shared.radio_states[gateway_index] != RadioState.ANSWERING:
             return
         for window in await fetch_windows(environment.relay, gateway_index, start_s, end_s):
             if window.is_new:
                 rows = [(gateway_index, time_s, len(data)) for time_s, data in window.frames]
-                environment.rows["transmissions"].extend(rows * radio.channel_count)
+                environment.rows["transmissions"].extend(rows * radio.count_broadcast_channels())
             elif window.start_s <= self._window_starts_s.get(gateway_index, -math.inf):
                 continue
             self._window_starts_s[gateway_index], byte_s = window.start_s, 8 / radio.bits_per_second
@@ -139,7 +146,7 @@ class Medium:
                 (time_s, max(0.0, byte_s * (len(data) + HEADER_SIZE_BYTES) - ROUNDING_MARGIN_S), data)
                 for time_s, data in window.frames
             ]
-            for channel_index in range(radio.channel_count):
+            for channel_index in range(radio.count_broadcast_channels()):
                 channel = self.get_channel(gateway_index, channel_index)
                 assert channel is not None
                 channel.add_window(frames)

@@ -37,6 +37,7 @@ class Exchange:
     sensor_index: int
     requests: list[Request]
     replies: list[bytes] = field(default_factory=list)
+    delay_s: float = 0.0  # of its arrival, after its gateway's time
 
 
 class _PendingExchange(NamedTuple):
@@ -105,6 +106,7 @@ class GatewayRelay:
                 self._message_id = self._message_id + 1 & 0xFFFF
                 relayed_id = self._message_id.to_bytes(2)
                 self._answered.pop(relayed_id, None)
+                self._shared.set_arrival_delay(request.gateway_index, relayed_id, exchange.delay_s)
                 if (port := self._send_request(request, relayed_id)) is not None and request.is_awaited:
                     expiry_s, is_pending = self._loop.time() + self._reply_timeout_s, True
                     self._pending[port, relayed_id] = _PendingExchange(exchange, request, expiry_s, on_done)

@@ -44,6 +44,7 @@ class SensorContext:
     outages: OutageProcess
     miss_rates: NDArray[np.float64]
     is_slow: NDArray[np.bool_]
+    is_polling: NDArray[np.bool_]
     create_host: Callable[[DriftingClock, Lane], Host]
     create_config: Callable[[int, Lane, float], SensorConfig]  # with the sensor's bit rate
     on_wake_end: Callable[["SimulatedSensor", bool], None]  # with whether a gateway has answered
