@@ -370,7 +370,10 @@ def test_an_address_that_leads_to_another_node_closes_no_session(tmp_path):
         session = host.transport._sessions["gateway-0"]
         with pytest.MonkeyPatch.context() as monkeypatch:
             # The listener must not depend on an early reset.
-            monkeypatch.setattr(TlsClientConnection, "abort", lambda self: self._transport.close())
+            call_later = asyncio.get_running_loop().call_later
+            monkeypatch.setattr(
+                TlsClientConnection, "abort", lambda self: call_later(0.2, self._transport.abort)
+            )
             gateway.set_dial_targets(dict.fromkeys(("cloud-0", "cloud-1"), cloud.client_config.bind_address))
             await wait_until(lambda: gateway.host.counters["rejected_unauthorized_peer"] >= 3)
         assert host.transport._sessions.get("gateway-0") is session

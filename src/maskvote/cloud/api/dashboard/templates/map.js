@@ -5,6 +5,8 @@ const MARKER_COLORS = { leak: "#c22a2a", uncertain: "#d98a00", silent: "#5d6878"
 const SITE_COLOR = "#2563c9";
 const MAX_ZOOM = 19;
 const FITTED_ZOOM = 16;
+// A popup must fit beside the zoom buttons on a phone.
+const POPUP_OPTIONS = { maxWidth: 200, autoPanPaddingTopLeft: [50, 5] };
 
 const mapElement = document.getElementById("map");
 const map = L.map(mapElement, { maxZoom: MAX_ZOOM, attributionControl: false });
@@ -58,7 +60,7 @@ function drawMarkers() {
   for (const { position, alarmId, color, text } of points.reverse()) {
     L.circleMarker(position.split(",").map(Number), { radius: 8, weight: 1, color: "#fff", fillColor: color, fillOpacity: 0.9 })
       .bindTooltip(createTextElement(text))
-      .bindPopup(() => createPopup(text, alarmId))
+      .bindPopup(() => createPopup(text, alarmId), POPUP_OPTIONS)
       .on("popupopen", ({ target }) => target.closeTooltip())
       .addTo(markers);
   }
