@@ -292,3 +292,9 @@ def test_suspect_clips_that_rise_in_a_dominant_district_hold_the_release(sizes, 
 @pytest.mark.parametrize("sizes", [[10] * 6 + [170] * 2, [10] * 20 + [200] * 4, [10] * 6 + [340]])
 def test_a_lying_tenth_in_small_districts_stops_no_better_release(sizes):
     assert "stop" not in list_decisions_with_liars_in_small_districts(sizes, 3)
+
+
+def test_the_turnout_gives_the_whole_samples_size_beside_the_capped_one():
+    sample = create_sample(0, 2, None, 1000)._replace(districts=np.repeat(np.arange(5), [60] * 4 + [760]))
+    comparison = compare_releases(sample)
+    assert comparison.sample_size < 1000 and "the sample has 1,000 before" in comparison.describe_turnout()
