@@ -128,8 +128,9 @@ def select_sounds(network, group):
     return select_shared_sounds(network.parameters.settings.scaling, clips, group)
 
 
-def encode_sounds(network, number):
+def encode_sounds(network, number, model_id=b""):
     sounds, signing_key = select_sounds(network, number), CLOUD_KEYS[network.key_set.generation + 1]
-    signature = signing_key.sign(review_messages.get_signed_clips_content(ANCHOR.cluster_id, number, sounds))
+    content = review_messages.get_signed_clips_content(ANCHOR.cluster_id, number, sounds, model_id)
+    signature = signing_key.sign(content)
     shared = review_messages.SharedClips(number, sounds, 1, signature)
     return {Section.SHARED_CLIPS: review_messages.encode_shared_clips(shared)}

@@ -1,14 +1,16 @@
 """The C sensor stores only certified and newer models."""
 
 import pytest
+from msgspec.structs import replace
 
 from maskvote.protocol.releases import Release
 from maskvote.protocol.review_messages import Teacher
 from maskvote.protocol.sensor_messages import Section
 from maskvote.protocol.updates import encode_key_set
-from tests.firmware.board import create_network
+from tests.firmware.board import Status, create_network
 from tests.firmware.layers import (
     HeldNumbers,
+    Layers,
     ModelKind,
     UpdateResult,
     encode_release,
@@ -19,15 +21,17 @@ from tests.firmware.layers import (
 )
 from tests.sensor.radio_harness import CLOUD_KEYS, create_key_set
 
+MODEL_IDS = b"", b"a" * 32, b"a" * 31 + b"b"
 
-def commit_all_sections(network):
-    network.commit_round()
+
+def commit_all_sections(network, model_id=b""):
+    network.commit_round(model_id=model_id)
     number, publication = network.version.number, network.version.publication
     return (
         encode_version(network)
-        | encode_release(network, Release(number, publication))
-        | encode_teacher(network, Teacher(number, publication))
-        | encode_sounds(network, number)
+        | encode_release(network, Release(number, publication, model_id=model_id))
+        | encode_teacher(network, Teacher(number, publication, model_id))
+        | encode_sounds(network, number, model_id)
     )
 
 
@@ -39,6 +43,28 @@ def test_each_signer_pair_is_accepted_and_survives_a_restart():
         assert sensor.get_numbers() == HeldNumbers(0, *[number] * 5)
         for kind in (ModelKind.VERSION, ModelKind.RELEASE, ModelKind.TEACHER):
             assert sensor.load_levels(kind) == network.version.publication.levels
+
+
+def enroll_with_model(network, model_id):
+    genesis = replace(network.enrollment.genesis, model_id=model_id)
+    network.enrollment = replace(network.enrollment, genesis=genesis)
+
+
+@pytest.mark.parametrize("own_model_id", MODEL_IDS[:2], ids=["first", "later"])
+def test_only_signatures_for_the_own_model_are_accepted(own_model_id):
+    enroll_with_model(network := create_network(), own_model_id)
+    for model_id in MODEL_IDS:
+        expected = UpdateResult.ACCEPTED if model_id == own_model_id else UpdateResult.UNCERTIFIED
+        sensor = start_layers(network)
+        for kind, data in commit_all_sections(network, model_id).items():
+            result = sensor.apply_sections({kind: data})
+            assert result is expected, f"{kind=}, {model_id=}"
+
+
+def test_the_flash_of_another_model_is_refused():
+    flash = start_layers(network := create_network()).flash
+    enroll_with_model(network, MODEL_IDS[1])
+    assert Layers(network, flash=flash).start() is Status.FOREIGN_STATE
 
 
 def test_no_changed_byte_is_accepted_or_stored():

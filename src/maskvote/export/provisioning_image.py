@@ -64,6 +64,7 @@ def build_image(config: SensorConfig, enrollment: Enrollment) -> bytes:
         _encode_radio_settings(config, enrollment.parameters.round_period_s),
         _encode_genesis(enrollment),
         _encode_trusted_clips(enrollment, config.sensor_index),
+        enrollment.genesis.model_id,  # It is empty for a cluster's first model, as in every image of 0.5.0.
     ]
     body = b"".join(parts)
     return IMAGE_PREFIX + _encode_field(body) + hashlib.sha256(IMAGE_PREFIX + body).digest()

@@ -24,7 +24,7 @@ static const struct {
     {"model", 16},
     {"open_batch", 232},
     {"outcomes", FIELD_BYTES(votes)},
-    {"owner", 28},
+    {"owner", 32},
     {"paths", FIELD_BYTES(paths)},
     {"release", sizeof(maskvote_model_record)},
     {"report_cursors", FIELD_BYTES(reporter.record)},

@@ -7,6 +7,7 @@
 
 #define MASKVOTE_SECRET_SIZE_BYTES 32
 #define MASKVOTE_CLUSTER_ID_SIZE_BYTES 16
+#define MASKVOTE_MODEL_ID_SIZE_BYTES 32
 
 /* A version without its levels. */
 typedef struct {
@@ -22,6 +23,7 @@ typedef struct {
     uint32_t sensor_index, gateway_count, round_count;
     maskvote_gateway gateways[MASKVOTE_MAX_GATEWAY_COUNT];
     maskvote_span secret, cluster_id;
+    maskvote_span model_id; /* empty for the cluster's first model */
     const uint8_t *root_public_key;
     maskvote_span key_set; /* as in a reply's section */
     maskvote_version genesis;

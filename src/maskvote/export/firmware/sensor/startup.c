@@ -15,7 +15,7 @@
 #define INLINE_BOUND_BYTES(size_bytes) ((size_bytes) < MASKVOTE_CACHE_SIZE_BYTES ? MASKVOTE_CACHE_SIZE_BYTES : 0u)
 #define GROUP_0_SIZE_BYTES (660u + 25 * MASKVOTE_CLIP_PAGE_COUNT + MASKVOTE_CLIP_CAPACITY)
 #define GROUP_1_SIZE_BYTES 619u
-#define GROUP_2_SIZE_BYTES 872u
+#define GROUP_2_SIZE_BYTES 876u
 #define GROUP_3_SIZE_BYTES                                                                 \
     (889u + MASKVOTE_CLIP_CAPACITY + 2 * INLINE_BOUND_BYTES(VERSION_SIZE_BYTES) +          \
      INLINE_BOUND_BYTES(MASKVOTE_VOTE_SIZE_BYTES) + INLINE_BOUND_BYTES(sizeof(maskvote_model_record)) + \
@@ -24,6 +24,7 @@
 typedef struct {
     uint32_t format, clip_capacity, sensor_index;
     uint8_t cluster_id[MASKVOTE_CLUSTER_ID_SIZE_BYTES];
+    uint8_t model_id[4]; /* its start; 0 for the cluster's first model, as in a shorter record */
 } owner_record;
 
 static uint32_t count_metadata_blocks(uint32_t block_size_bytes)
@@ -111,11 +112,13 @@ static maskvote_status mount_board_storage(maskvote_storage *storage, const mask
                                   has_capacity ? directory_count : 0);
 }
 
-/* Another sensor's vote or journal must never be sent under this sensor's key. */
+/* Another sensor's vote or journal must never be sent under this sensor's key, and another model's masks and
+ * features would give wrong scores. */
 static maskvote_status claim_storage(maskvote_storage *storage, const maskvote_config *config)
 {
-    owner_record stored, expected = {STATE_FORMAT, MASKVOTE_CLIP_CAPACITY, config->sensor_index, {0}};
+    owner_record stored, expected = {STATE_FORMAT, MASKVOTE_CLIP_CAPACITY, config->sensor_index, {0}, {0}};
     memcpy(expected.cluster_id, config->cluster_id.data, sizeof expected.cluster_id);
+    memcpy(expected.model_id, config->model_id.data, MASKVOTE_MIN(sizeof expected.model_id, config->model_id.size_bytes));
     if (!maskvote_load_record(storage, MASKVOTE_OWNER_RECORD, &stored, sizeof stored)) {
         maskvote_save_record(storage, MASKVOTE_OWNER_RECORD, &expected, sizeof expected);
         return MASKVOTE_OK;

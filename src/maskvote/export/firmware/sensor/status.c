@@ -42,7 +42,7 @@ const char *maskvote_describe_status(maskvote_status status)
     case MASKVOTE_FOREIGN_BUILD:
         return "the flash was written with another MASKVOTE_CLIP_PAGE_COUNT or state format";
     case MASKVOTE_FOREIGN_STATE:
-        return "the flash has the state of another sensor or cluster than the image's";
+        return "the flash has the state of another sensor, cluster or model than the image's";
     case MASKVOTE_FLASH_FAILED:
         return "read_flash, program_flash or erase_flash has returned false";
     case MASKVOTE_FILE_SYSTEM_FAILED:

@@ -7,7 +7,9 @@
 #define RELEASE_BASE_FLAG 0x20u
 #define REVIEW_FLAG 1u
 #define STATISTIC_FLAG 2u
-#define MAX_FIELD_BYTES (8 + MASKVOTE_NOVELTY_SIZE_BYTES) /* before a release's levels; no signed fields are longer */
+#define MAX_HASHED_FIELD_BYTES (8 + MASKVOTE_NOVELTY_SIZE_BYTES) /* before a release's levels */
+#define MAX_SIGNED_FIELD_BYTES (MASKVOTE_MODEL_ID_SIZE_BYTES + 21 + MASKVOTE_HASH_SIZE_BYTES) /* of a version */
+#define MAX_DOMAIN_BYTES 24
 
 /* A version, release or teacher as a gateway has sent it. */
 typedef struct {
@@ -79,7 +81,7 @@ static bool decode_levels(maskvote_models *models, const model_offer *offer, mas
 
 static bool compute_offer_hash(model_offer *offer, const uint8_t *levels)
 {
-    uint8_t fields[MAX_FIELD_BYTES];
+    uint8_t fields[MAX_HASHED_FIELD_BYTES];
     maskvote_writer writer = MASKVOTE_WRITER(fields, sizeof fields);
     maskvote_write_integer(&writer, offer->header.step, 4);
     maskvote_write_integer(&writer, maskvote_encode_half(offer->header.threshold), 2);
@@ -92,12 +94,24 @@ static bool compute_offer_hash(model_offer *offer, const uint8_t *levels)
                                  sizeof offer->hash);
 }
 
+/* Return the domain in `buffer`. The signed fields of any model but the cluster's first start with its ID, so the format
+ * digit differs; see maskvote.protocol.versions.build_signature_prefix. */
+static maskvote_span build_domain(const maskvote_config *config, const char *kind, uint8_t buffer[MAX_DOMAIN_BYTES])
+{
+    maskvote_writer writer = MASKVOTE_WRITER(buffer, MAX_DOMAIN_BYTES);
+    maskvote_write_bytes(&writer, MASKVOTE_TEXT("maskvote "));
+    maskvote_write_bytes(&writer, MASKVOTE_SPAN(kind, strlen(kind)));
+    maskvote_write_bytes(&writer, MASKVOTE_SPAN(config->model_id.size_bytes ? " 2" : " 1", 2));
+    return MASKVOTE_WRITTEN(writer);
+}
+
 static bool is_offer_certified(const maskvote_config *config, const maskvote_key_set *key_set, const model_offer *offer)
 {
-    static const char domains[][19] = {"maskvote version 1", "maskvote release 1", "maskvote teacher 1"};
+    static const char *const kinds[] = {"version", "release", "teacher"};
     const maskvote_version *header = &offer->header;
-    uint8_t fields[MAX_FIELD_BYTES];
+    uint8_t domain[MAX_DOMAIN_BYTES], fields[MAX_SIGNED_FIELD_BYTES];
     maskvote_writer writer = MASKVOTE_WRITER(fields, sizeof fields);
+    maskvote_write_bytes(&writer, config->model_id);
     maskvote_write_integer(&writer, header->number, 4);
     if (offer->kind == MASKVOTE_MODEL_HELD_VERSION) {
         maskvote_write_integer(&writer, header->epoch, 4);
@@ -109,8 +123,8 @@ static bool is_offer_certified(const maskvote_config *config, const maskvote_key
         maskvote_write_integer(&writer, header->max_sleep_s, 4);
         maskvote_write_integer(&writer, header->invites_everyone, 1);
     }
-    const maskvote_span domain = MASKVOTE_SPAN(domains[offer->kind], sizeof domains[0] - 1);
-    return maskvote_is_certified(config, key_set, offer->certificate, domain, MASKVOTE_WRITTEN(writer));
+    return maskvote_is_certified(config, key_set, offer->certificate, build_domain(config, kinds[offer->kind], domain),
+                                 MASKVOTE_WRITTEN(writer));
 }
 
 static void save_offer(maskvote_models *models, const maskvote_key_set *key_set, const model_offer *offer,
@@ -178,11 +192,15 @@ static maskvote_update_result apply_sounds(maskvote_models *models, const maskvo
     if (!maskvote_is_read_complete(&reader))
         return MASKVOTE_UPDATE_MALFORMED;
 
-    uint8_t fields[4 + MASKVOTE_HASH_SIZE_BYTES];
-    maskvote_write_integer(&MASKVOTE_WRITER(fields, 4), record->number, 4);
-    if (!maskvote_compute_hash(MASKVOTE_TEXT(""), sounds, fields + 4, MASKVOTE_HASH_SIZE_BYTES) ||
-        !maskvote_is_signed_by_node(models->config, key_set, cloud_index, signature,
-                                    MASKVOTE_TEXT("maskvote shared clips 1"), MASKVOTE_SPAN(fields, sizeof fields)))
+    const maskvote_config *config = models->config;
+    uint8_t domain[MAX_DOMAIN_BYTES], fields[MAX_SIGNED_FIELD_BYTES], hash[MASKVOTE_HASH_SIZE_BYTES];
+    const bool has_hash = maskvote_compute_hash(MASKVOTE_TEXT(""), sounds, hash, sizeof hash);
+    maskvote_writer writer = MASKVOTE_WRITER(fields, sizeof fields);
+    maskvote_write_bytes(&writer, config->model_id);
+    maskvote_write_integer(&writer, record->number, 4);
+    maskvote_write_bytes(&writer, MASKVOTE_SPAN(hash, sizeof hash));
+    if (!has_hash || !maskvote_is_signed_by_node(config, key_set, cloud_index, signature,
+                                                 build_domain(config, "shared clips", domain), MASKVOTE_WRITTEN(writer)))
         return MASKVOTE_UPDATE_UNCERTIFIED;
     memcpy(record->sounds, sounds.data, sizeof record->sounds);
     if (record->number > models->sounds_number)
