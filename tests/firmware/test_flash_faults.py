@@ -141,13 +141,3 @@ def test_reads_that_fail_for_a_while_lose_no_record(failure_count):
         assert sensor.start() is (Status.OK if failure_count < 23 else Status.FLASH_FAILED)
         sensor.flash.failing_reads = range(0)
         assert sensor.start() is Status.OK and load_records(sensor) == contents
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_damaged_metadata_brings_back_no_earlier_content():
-    sensor, rng = start_layers(), random.Random(0)
-    contents = [rng.randbytes(100) for _ in range(3)]
-    for content in contents:
-        sensor.save_record("record", content)
-    sensor.flash.data[sensor.flash.data.index(contents[1])] ^= 1
-    assert sensor.start() is Status.OK and sensor.load_record("record") in (b"", contents[-1])

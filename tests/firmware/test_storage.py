@@ -218,7 +218,9 @@ def test_no_split_directory_takes_the_blocks_of_records():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_no_split_root_directory_takes_the_blocks_of_records():
-    fill_records(start_with_flash((4352, 16)), random.Random(4006))
+    """About one order in fifty fails, and each change of a record's size selects others."""
+    for seed in range(4006, 4306):
+        fill_records(start_with_flash((4352, 16)), random.Random(seed))
 
 
 def test_the_bounds_of_the_record_groups_are_those_of_their_records():

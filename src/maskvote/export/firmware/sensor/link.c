@@ -166,8 +166,8 @@ static void record_reply(maskvote_sensor *sensor, const sent_attempt *attempt, b
         2 * size_bytes > get_limit_bytes(sensor, session->gateway->slot))
         record_success(sensor, session->gateway->slot, is_vote);
     if (!is_query && !is_vote)
-        maskvote_save_record(&sensor->storage, maskvote_download_names[session->gateway->slot], client->download,
-                             MASKVOTE_DOWNLOAD_SIZE(client->download));
+        maskvote_write_record(&sensor->storage, maskvote_download_names[session->gateway->slot], client->download,
+                              MASKVOTE_DOWNLOAD_SIZE(client->download));
     maskvote_save_contacts(sensor);
 }
 

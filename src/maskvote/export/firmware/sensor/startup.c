@@ -20,6 +20,7 @@
     (889u + MASKVOTE_CLIP_CAPACITY + 2 * INLINE_BOUND_BYTES(VERSION_SIZE_BYTES) +          \
      INLINE_BOUND_BYTES(MASKVOTE_VOTE_SIZE_BYTES) + INLINE_BOUND_BYTES(sizeof(maskvote_model_record)) + \
      INLINE_BOUND_BYTES(sizeof(maskvote_sounds_record)))
+#define SEAL_SIZE_BYTES 41u /* in each directory */
 
 typedef struct {
     uint32_t format, clip_capacity, sensor_index;
@@ -90,7 +91,7 @@ static maskvote_status validate_board(const maskvote_board *board)
  * those, so that they take exactly two blocks each. */
 static uint8_t count_required_directories(uint32_t block_size_bytes)
 {
-    const uint32_t limit_bytes = block_size_bytes / 2;
+    const uint32_t limit_bytes = block_size_bytes / 2 - SEAL_SIZE_BYTES;
     const uint32_t first_bytes = GROUP_0_SIZE_BYTES + GROUP_1_SIZE_BYTES;
     const uint32_t second_bytes = GROUP_2_SIZE_BYTES + GROUP_3_SIZE_BYTES;
     if (first_bytes + second_bytes <= limit_bytes)
@@ -102,14 +103,19 @@ static uint8_t count_required_directories(uint32_t block_size_bytes)
     return group_bytes <= limit_bytes ? MASKVOTE_RECORD_GROUP_COUNT : 0;
 }
 
-static maskvote_status mount_board_storage(maskvote_storage *storage, const maskvote_board *board)
+static maskvote_status mount_board_storage(maskvote_storage *storage, const maskvote_board *board, maskvote_span secret)
 {
+    uint32_t seal_marker;
+    if (!maskvote_expand_key(secret, MASKVOTE_TEXT("maskvote seal 1"), (uint8_t *)&seal_marker, sizeof seal_marker))
+        return MASKVOTE_CRYPTO_FAILED;
     const uint32_t block_size_bytes = board->flash_block_size_bytes;
     const uint32_t extra_count = board->flash_block_count - maskvote_get_min_block_count(block_size_bytes);
     const uint8_t directory_count = count_required_directories(block_size_bytes);
     const bool has_capacity = 2u * (directory_count + 1) <= count_metadata_blocks(block_size_bytes) + extra_count;
-    return maskvote_mount_storage(storage, board, extra_count >= WEAR_LEVELLING_BLOCK_COUNT,
-                                  has_capacity ? directory_count : 0);
+    if (!maskvote_mount_storage(storage, board, extra_count >= WEAR_LEVELLING_BLOCK_COUNT,
+                                has_capacity ? directory_count : 0))
+        maskvote_discard_stale_records(storage, seal_marker);
+    return storage->failure;
 }
 
 /* Another sensor's vote or journal must never be sent under this sensor's key, and another model's masks and
@@ -137,7 +143,7 @@ maskvote_status maskvote_load_sensor(maskvote_sensor *sensor, const maskvote_boa
     if (status == MASKVOTE_OK)
         status = maskvote_start_crypto() ? maskvote_parse_image(&sensor->config, image) : MASKVOTE_CRYPTO_FAILED;
     if (status == MASKVOTE_OK)
-        status = mount_board_storage(storage, board);
+        status = mount_board_storage(storage, board, sensor->config.secret);
     if (status == MASKVOTE_OK)
         status = claim_storage(storage, &sensor->config);
     if (status != MASKVOTE_OK)

@@ -4,7 +4,7 @@
 #define READ_SIZE_BYTES 16
 #define UNREADABLE_BYTE 0xA5 /* It differs from erased flash, so that littlefs does not program the unit again. */
 #define ERASE_CYCLES_PER_RELOCATION 500
-#define MAX_PATH_SIZE_BYTES 32
+#define MAX_PATH_SIZE_BYTES (sizeof "0/" + MASKVOTE_MAX_NAME_LENGTH)
 
 const char *const maskvote_download_names[] = {"download_0", "download_1"};
 
@@ -88,13 +88,18 @@ static int sync_blocks(const struct lfs_config *config)
     return record_result(config->context, true);
 }
 
+uint32_t maskvote_get_directory_index(const maskvote_storage *storage, const char *name)
+{
+    const int group_index = (name[0] >= 'd') + (name[0] >= 'j') + (name[0] >= 'r');
+    return (uint32_t)(group_index * storage->directory_count / MASKVOTE_RECORD_GROUP_COUNT);
+}
+
 /* Write the path of the record `name`, and return it. */
 static const char *build_path(const maskvote_storage *storage, const char *name, char path[MAX_PATH_SIZE_BYTES])
 {
     if (!storage->directory_count)
         return name;
-    const int group_index = (name[0] >= 'd') + (name[0] >= 'j') + (name[0] >= 'r');
-    path[0] = (char)('0' + group_index * storage->directory_count / MASKVOTE_RECORD_GROUP_COUNT);
+    path[0] = (char)('0' + maskvote_get_directory_index(storage, name));
     path[1] = '/';
     strcpy(path + 2, name);
     return path;
@@ -209,6 +214,16 @@ bool maskvote_has_record(maskvote_storage *storage, const char *name)
     return open_file(storage, name, LFS_O_RDONLY) && close_file(storage);
 }
 
+uint32_t maskvote_read_record_checksum(maskvote_storage *storage, const char *name)
+{
+    uint32_t checksum = UINT32_MAX;
+    if (open_file(storage, name, LFS_O_RDONLY)) {
+        read_file(storage, &checksum, sizeof checksum);
+        close_file(storage);
+    }
+    return checksum;
+}
+
 static bool is_record_unchanged(maskvote_storage *storage, const char *name, maskvote_span content, uint32_t checksum)
 {
     if (!open_file(storage, name, LFS_O_RDONLY))
@@ -236,28 +251,33 @@ static int write_file(maskvote_storage *storage, const char *name, maskvote_span
     return result < 0 ? result : error;
 }
 
+/* A download needs no seal, since its signatures and numbers are verified when it is complete. */
 void maskvote_discard_downloads(maskvote_storage *storage)
 {
     for (uint32_t slot = 0; slot < MASKVOTE_MAX_GATEWAY_COUNT; slot++)
-        maskvote_save_record(storage, maskvote_download_names[slot], NULL, 0);
+        maskvote_write_record(storage, maskvote_download_names[slot], NULL, 0);
 }
 
-bool maskvote_save_record(maskvote_storage *storage, const char *name, const void *data, size_t size_bytes)
+maskvote_write_result maskvote_write_record(maskvote_storage *storage, const char *name, const void *data,
+                                            size_t size_bytes)
 {
+    int error;
     if (storage->failure)
-        return false;
+        return MASKVOTE_WRITE_FAILED;
     if (!size_bytes) {
         char path[MAX_PATH_SIZE_BYTES];
-        const int error = lfs_remove(&storage->file_system, build_path(storage, name, path));
-        return !record_result(storage, !error || error == LFS_ERR_NOENT);
-    }
-    const uint32_t checksum = lfs_crc(UINT32_MAX, data, size_bytes);
-    if (is_record_unchanged(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum))
-        return true;
-    int error = write_file(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum);
-    if (error == LFS_ERR_NOSPC) {
-        maskvote_discard_downloads(storage);
+        error = lfs_remove(&storage->file_system, build_path(storage, name, path));
+        if (error == LFS_ERR_NOENT && !storage->failure)
+            return MASKVOTE_WRITE_UNCHANGED;
+    } else {
+        const uint32_t checksum = lfs_crc(UINT32_MAX, data, size_bytes);
+        if (is_record_unchanged(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum))
+            return MASKVOTE_WRITE_UNCHANGED;
         error = write_file(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum);
+        if (error == LFS_ERR_NOSPC) {
+            maskvote_discard_downloads(storage);
+            error = write_file(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum);
+        }
     }
-    return !record_result(storage, !error);
+    return record_result(storage, !error) ? MASKVOTE_WRITE_FAILED : MASKVOTE_WRITE_DONE;
 }
