@@ -53,3 +53,15 @@ The gateways' queues of 16 days close that gap, as far as they reach.
 
 Whole digest arrays had to be rationed, to one per 8 s at a million sensors, and still filled a link of 128 kbit/s. Changed buckets with one receipt per message need no rate.
 Two open requests of 32 rows each would need 16,000 round trips for a million records. The window now grows to 32 while replies queue for under 0.1 s, and a node asks its two peers for different buckets.
+
+## Alarms before records
+
+In a backlog the nodes hardly exchange records, so after a restart each had to merge all that differed, at 350 a second, before it listed an alarm: 113 s at a million sensors. And with under 60% of the gateways, no
+restarted node began a pass at all, since the log's start needs its witnesses.
+
+A node must not derive without its peers' events and checkpoints, because it would evaluate past nights again, and number its alarms differently. It can do without their records: every node lacks some in a backlog,
+and its own cursors bring them from the gateways. So the same three conditions now apply twice: to the pass over the two alarm tables, for deriving and listing, and to the whole pass, for everything else.
+Starting a silence, deriving the fleet's rule and judging a stage still need the whole pass, since they conclude from what is absent.
+
+Without the witnesses, the first pass still runs, and the log must reach each peer's commit index. At least one peer must have a complete copy, so a lone restarted node lists nothing: its disk may be old, and
+would then accept a revoked credential. Two old disks without the third node list their old alarms, marked as not current.

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from maskvote.errors import InputError
+from maskvote.errors import InputError, StalledError
 from tests.cli.test_cloud_replacement import lose_cloud_disks
 from tests.provisioning.running_cluster import CLOUDS, RunningCluster
 
@@ -32,7 +32,8 @@ def commit_and_damage_entry(cluster, entry_index):
 def test_restore_has_a_full_quorum_despite_a_damaged_early_entry(tmp_path, entry_index):
     with RunningCluster(tmp_path / "cluster") as cluster:
         commit_and_damage_entry(cluster, entry_index)
-        cluster.run("backup", tmp_path / "backup")
+        with pytest.raises(StalledError, match=rf"lacks the old log entries \[{entry_index}\]"):
+            cluster.run("backup", tmp_path / "backup")
         lose_cloud_disks(cluster)
         assert not cluster.run_json("restore", tmp_path / "backup", "--after-disk-loss")["is_quorum_partial"]
 

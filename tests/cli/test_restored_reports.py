@@ -17,7 +17,7 @@ from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.backup_pages import Page, decode_page
 from maskvote.cloud.reports.records import Record
 from maskvote.cloud.state.operators import CLOUD_SERVER_NAME
-from maskvote.errors import InputError
+from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import split_address
 from maskvote.provisioning.authority import load_authority
 from maskvote.provisioning.incarnations import issue_incarnation
@@ -142,8 +142,10 @@ def test_backup_names_a_gateway_that_has_not_replayed(cluster, tmp_path, capsys)
     cluster.kill_nodes("gateway-2")
     lose_cloud_disks(cluster)
     cluster.run(*RESTORE, tmp_path / "original")
-    cluster.run("backup", tmp_path / "early")
-    assert "have not finished sending: gateway-2." in capsys.readouterr().err
+    with pytest.raises(StalledError, match=r"have yet to replay: gateway-2\."):
+        cluster.run("backup", tmp_path / "early")
+    cluster.run("backup", tmp_path / "accepted", "--allow-incomplete")
+    assert "have yet to replay: gateway-2." in capsys.readouterr().err
     cluster.start_node("gateway-2")
     cluster.wait_for_nodes()
     cluster.run("backup", tmp_path / "complete")

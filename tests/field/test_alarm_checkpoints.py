@@ -196,7 +196,7 @@ _CHECKPOINTS = st.tuples(st.sampled_from([1, 256, TODAY, TODAY + 2]), _FIELD_VAL
 def test_any_order_of_merges_gives_the_latest_checkpoint_that_is_not_in_the_future(rows):
     clock, merge_functions = SimpleNamespace(get_time_s=lambda: TODAY * DAY_S), []
     AlarmCheckpoints(
-        None, SimpleNamespace(clock=clock, add_table=lambda *args: merge_functions.append(args[1]))
+        None, SimpleNamespace(clock=clock, add_alarm_table=lambda *args: merge_functions.append(args[1]))
     )
     merged, *others = (np.array([row] * SENSORS_PER_KEY, CHECKPOINT_ROW).tobytes() for row in rows)
     for other in others:

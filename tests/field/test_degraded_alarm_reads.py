@@ -3,12 +3,14 @@
 import pytest
 
 from maskvote.cloud.api.field_reads import FieldReader
+from maskvote.cloud.field.alarm_checkpoints import CHECKPOINT_TABLE
 from maskvote.cloud.field.alarm_history import EVENT_TABLE
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.gateway import report_queue
 from tests.field.alarm_harness import AlarmCluster
 from tests.reports import test_catch_up as catch_up
+from tests.reports.report_harness import restart_machines
 
 
 def test_a_lone_cloud_node_lists_a_leak_after_a_full_report_queue(monkeypatch):
@@ -41,8 +43,10 @@ def test_a_copying_node_lists_alarms_only_with_a_current_peers_events(monkeypatc
     cloud = cluster.clouds[2]
     cloud.kill()
     cluster.report_nights(0, "LLL")
+    for index in range(2):
+        catch_up.add_cloud_report(cluster, index, 0)  # So the copy of the records never ends.
     cloud.boot()
-    catch_up.block_rows(monkeypatch, cloud, [EVENT_TABLE] * has_events)
+    catch_up.block_rows(monkeypatch, cloud, [EVENT_TABLE, CHECKPOINT_TABLE] * has_events)
     cluster.scheduler.run_for(5)
     reader = FieldReader(cloud.node)
     assert not reader.take_snapshot().is_current and not cloud.node.reports.is_synchronized
@@ -52,6 +56,57 @@ def test_a_copying_node_lists_alarms_only_with_a_current_peers_events(monkeypatc
     else:
         with pytest.raises(NotLeaderError):
             reader.require_synchronization()
+
+
+def test_restarted_nodes_raise_alarms_before_their_records_have_converged(monkeypatch):
+    cluster = AlarmCluster()
+    cluster.report_nights(1, "LLL")
+    for index in range(3):
+        catch_up.add_cloud_report(cluster, index, index)
+    restart_machines(*cluster.clouds)
+    for cloud in cluster.clouds:
+        catch_up.block_rows(monkeypatch, cloud, [EVENT_TABLE, CHECKPOINT_TABLE])
+    cluster.report_nights(2, "LLL")
+    cluster.scheduler.run_for(5)
+    for index, cloud in enumerate(cluster.clouds):
+        reader = FieldReader(cloud.node)
+        reader.require_synchronization()
+        assert not reader.take_snapshot().is_current
+        assert cluster.list_history(1, index) == cluster.list_history(2, index) == ["1 leak"]
+
+
+@pytest.mark.parametrize("is_disk_old", [False, True])
+def test_restarted_nodes_raise_alarms_while_the_log_lacks_its_witnesses(is_disk_old):
+    cluster = AlarmCluster()
+    snapshot = cluster.clouds[2].disk.take_snapshot()
+    cluster.report_nights(1, "LLL")
+    for gateway in cluster.gateways[1:]:
+        gateway.kill()
+    if is_disk_old:
+        cluster.clouds[2].restore_disk(snapshot)
+    restart_machines(*cluster.clouds)
+    cluster.report_nights(0, "LLL")
+    cluster.scheduler.run_for(5)
+    for index, cloud in enumerate(cluster.clouds):
+        reader = FieldReader(cloud.node)
+        reader.require_synchronization()
+        assert not cloud.node.log.is_caught_up and not reader.take_snapshot().is_current
+        assert cluster.list_history(0, index) == cluster.list_history(1, index) == ["1 leak"]
+
+
+@pytest.mark.parametrize("are_peers_empty", [False, True])
+def test_a_restarted_node_lists_no_alarms_without_witnesses_or_a_complete_peer(are_peers_empty):
+    """Nothing would show that its disk is old."""
+    cluster = AlarmCluster()
+    for machine in (*cluster.gateways[1:], *cluster.clouds):
+        machine.kill()
+    for cloud in cluster.clouds[1:] if are_peers_empty else ():
+        cloud.restore_disk({})
+        cloud.boot()
+    cluster.clouds[0].boot()
+    cluster.scheduler.run_for(30)
+    with pytest.raises(NotLeaderError):
+        FieldReader(cluster.clouds[0].node).require_synchronization()
 
 
 def test_a_wiped_node_gives_its_peers_cause_for_an_enrolled_sensor_without_contact():

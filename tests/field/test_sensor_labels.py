@@ -87,8 +87,20 @@ def test_one_wake_with_a_wrong_clock_moves_no_label(tmp_path, monkeypatch, mode,
     assert sensor.process._history.get_label_values().tolist() == [0] * 10
 
 
-@pytest.mark.parametrize("error_s", [hours * HOUR_S for hours in (26, -5, -26, -60, -240)])
-def test_equally_wrong_server_clocks_move_no_label_of_an_earlier_clip(tmp_path, monkeypatch, error_s):
+@pytest.mark.parametrize(
+    ("error_s", "has_latest_token"),
+    [
+        *((hours * HOUR_S, True) for hours in (26, -5, -26, -60, -240)),
+        pytest.param(
+            -26 * HOUR_S,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues"),
+        ),
+    ],
+)
+def test_equally_wrong_server_clocks_move_no_label_of_an_earlier_clip(
+    tmp_path, monkeypatch, error_s, has_latest_token
+):
     """One report arrives while every server's clock is `error_s` ahead."""
     sensor = RecordingSensor(tmp_path, monkeypatch)
     sensor.run_schedule(dict.fromkeys(range(2, 96, 24), "Q"), [6, 30, 54, 78, 80])
@@ -96,7 +108,11 @@ def test_equally_wrong_server_clocks_move_no_label_of_an_earlier_clip(tmp_path, 
     step_cloud_clocks(sensor, error_s)
     sensor.cluster.scheduler.run_for(150)
     sensor.clock_error_s = -error_s  # Only the sensor has the right time.
+    latest_gateway = sensor.list_events("report_acknowledged")[-1]["gateway_index"]
+    absent_gateway = sensor.cluster.gateways[1 - latest_gateway if has_latest_token else latest_gateway]
+    absent_gateway.pause()  # A report carries the token of its own gateway's last reply.
     sensor.run_wake(-(10**6), 1 - 10**6)  # It skips no time.
+    absent_gateway.resume()
     assert len(sensor.list_events("report_acknowledged")) > report_count
     step_cloud_clocks(sensor, -error_s)
     sensor.clock_error_s = 0

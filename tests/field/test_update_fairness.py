@@ -35,7 +35,7 @@ class FloodedScheduler:
         self.steps_by_queue, self.step_count = {name: [] for name in batch_counts}, 0
         large_sensors = {sensor for sensor, name in enumerate(self.names) if name.startswith("LARGE")}
         reports = SimpleNamespace(
-            is_synchronized=True,
+            can_derive_alarms=True,
             has_queued_uploads=has_queued_uploads,
             clock=host.clock,
             records=SimpleNamespace(

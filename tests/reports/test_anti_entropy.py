@@ -4,13 +4,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from maskvote.cloud.reports.anti_entropy import MAX_ANNOUNCED_BUCKET_COUNT, AntiEntropy
+from maskvote.cloud.reports.anti_entropy import ANNOUNCED_BUCKETS_PER_UNIT, MIN_WINDOW_SIZE, AntiEntropy
 from maskvote.cloud.reports.replicated_table import BUCKET_KEY_COUNT, ReplicatedTable
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import SqliteStore
 from tests.runtime.fakes import ManualClock, RecordingTransport
 
-BUCKET_COUNT, MAX_BUCKET_COUNT = 8, 3 * MAX_ANNOUNCED_BUCKET_COUNT
+MIN_ANNOUNCED_COUNT = MIN_WINDOW_SIZE * ANNOUNCED_BUCKETS_PER_UNIT
+BUCKET_COUNT, MAX_BUCKET_COUNT = 8, 3 * MIN_ANNOUNCED_COUNT
 KEYS = range(0, BUCKET_COUNT * BUCKET_KEY_COUNT, BUCKET_KEY_COUNT)
 ALL_KEYS = range(0, MAX_BUCKET_COUNT * BUCKET_KEY_COUNT, BUCKET_KEY_COUNT)
 
@@ -70,7 +71,7 @@ def test_a_slow_link_holds_one_bounded_announcement(nodes):
     for value in range(1, 10):
         write_rows(peer, ALL_KEYS, value)
     (announcement,) = deliver_messages(peer, started)
-    assert len(announcement.digests) == 8 * MAX_ANNOUNCED_BUCKET_COUNT
+    assert len(announcement.digests) == 8 * MIN_ANNOUNCED_COUNT
     exchange_until_idle(started, peer)
     assert {started.table.get_row(key) for key in ALL_KEYS} == {bytes([9])}
 

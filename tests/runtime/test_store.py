@@ -9,7 +9,7 @@ import pytest
 
 from maskvote.errors import StorageError
 from maskvote.runtime.host import Host
-from maskvote.runtime.store import STORE_FILE_NAME, SqliteStore
+from maskvote.runtime.store import FIRST_ROW, STORE_FILE_NAME, SqliteStore
 from tests.runtime.fakes import ManualClock, RecordingTransport
 
 
@@ -112,6 +112,32 @@ def test_opening_fails_if_a_reader_blocks_the_checkpoint(tmp_path, monkeypatch):
     monkeypatch.setattr(sqlite3, "connect", partial(sqlite3.connect, timeout=0))
     with pytest.raises(StorageError, match="cannot checkpoint"):
         SqliteStore(tmp_path)
+
+
+def test_scrubbing_does_not_wait_for_a_reader(tmp_path, monkeypatch):
+    """SQLite would wait for `timeout`, which exceeds that of the test."""
+    monkeypatch.setattr(sqlite3, "connect", partial(sqlite3.connect, timeout=10**6))
+    with closing(SqliteStore(tmp_path)) as store, closing(sqlite3.connect(store.path)) as reader:
+        assert store._execute("PRAGMA busy_timeout") == [(0,)]
+        store.put("votes", 1, b"first")
+        store.sync()
+        reader.execute("BEGIN")
+        reader.execute("SELECT value FROM votes").fetchall()
+        store.put("votes", 2, b"second")
+        store.sync()
+        assert store.verify_rows(FIRST_ROW, 2**20) == ([], None)
+
+
+def test_scrubbing_drops_whole_folios_of_the_page_cache(tmp_path, monkeypatch):
+    ranges = []
+    monkeypatch.setattr(os, "posix_fadvise", lambda _, offset, size, advice: ranges.append((offset, size)))
+    with closing(SqliteStore(tmp_path)) as store:
+        store.put("rows", 0, bytes(3 * 2**20))
+        store.sync()
+        row = FIRST_ROW
+        while row is not None:
+            row = store.verify_rows(row, 2**20)[1]
+    assert ranges == [(0, 2**21)] * 2 + [(2**21, 2**21)] * 2
 
 
 def test_failed_open_releases_the_lock(tmp_path):

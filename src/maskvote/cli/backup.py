@@ -14,7 +14,14 @@ from maskvote.time_format import format_time
 
 
 def run_backup_command(
-    session: Session, output: Annotated[Path, typer.Argument(help="The file to create.")]
+    session: Session,
+    output: Annotated[Path, typer.Argument(help="The file to create.")],
+    allows_incomplete: Annotated[
+        bool,
+        typer.Option(
+            "--allow-incomplete", help="Only warn if the backup lacks log entries or replayed reports."
+        ),
+    ] = False,
 ) -> None:
     """Save the log and the sensors' reports. The file holds no readable key."""
     from maskvote.atomic_files import create_file
@@ -22,18 +29,12 @@ def run_backup_command(
 
     with create_file(output, is_private=True, can_replace=False) as file:
         download = download_backup(session.client, file, output)
-    if download.lost_indexes:
-        print(
-            f"Warning: the backup lacks the old log entries {download.lost_indexes}, which are damaged on "
-            "every reachable cloud node.",
-            file=sys.stderr,
-        )
-    if download.unread_gateways:
-        print(
-            "Warning: the backup may lack reports that these gateways hold and have not finished sending: "
-            f"{', '.join(download.unread_gateways)}. Take another once they are up.",
-            file=sys.stderr,
-        )
+    if omissions := download.describe_omissions():
+        if not allows_incomplete:
+            raise StalledError(
+                f"{output} can be restored, but is incomplete. {omissions} --allow-incomplete accepts that."
+            )
+        print(f"Warning: {output} is incomplete. {omissions}", file=sys.stderr)
     version, size_bytes = download.version, download.size_bytes
     with redirect_messages(output):
         if session.is_json:

@@ -4,7 +4,6 @@ import fcntl
 import logging
 import os
 import sqlite3
-import sys
 import zlib
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
@@ -14,6 +13,7 @@ from typing import Any, Protocol
 from maskvote.atomic_files import create_synced_directory
 from maskvote.errors import DamagedRowError, StorageError
 from maskvote.runtime.commit_marker import COMMIT_NUMBER_MODULUS, CommitMarker, count_commits_between
+from maskvote.runtime.page_cache import read_from_medium
 
 STORE_FORMAT = 3  # Format 1 has no checksums, and format 2 no commit number and no copy of each key.
 INCONSISTENT_FORMAT = -1  # marks a file that a damaged WAL has partly reverted
@@ -205,9 +205,7 @@ class SqliteStore:
         if offset == 0 and not self._connection.in_transaction:
             self._execute("PRAGMA wal_checkpoint(TRUNCATE)")  # An idle node's rows would stay in the WAL.
         try:
-            if sys.platform == "linux":
-                os.posix_fadvise(self._descriptor, offset, size_bytes, os.POSIX_FADV_DONTNEED)
-            if len(os.pread(self._descriptor, size_bytes, offset)) == size_bytes:
+            if len(read_from_medium(self._descriptor, offset, size_bytes)) == size_bytes:
                 return offset + size_bytes
         except OSError as error:
             raise self._record_failure(error) from error
@@ -265,6 +263,8 @@ class SqliteStore:
         for table, statement in self._execute("SELECT name, sql FROM sqlite_master"):
             if statement != f'CREATE TABLE "{table}" ({COLUMNS})':
                 raise StorageError(f"{self.path} is damaged (the schema of {table!r}); {DAMAGE_ADVICE}")
+        # From now on a checkpoint skips the pages of another process's reader, instead of waiting for it.
+        self._execute("PRAGMA busy_timeout=0")
         find_damaged_rows(self)  # A damaged key must be found before the first read misses its row.
 
     def _refuse_damaged_key(

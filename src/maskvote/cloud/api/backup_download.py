@@ -25,6 +25,18 @@ class Download(NamedTuple):
     lost_indexes: list[int]
     unread_gateways: list[str]
 
+    def describe_omissions(self) -> str:
+        """Return nothing for a complete backup."""
+        entries = (
+            f"It lacks the old log entries {self.lost_indexes}, which are damaged on every reachable "
+            "cloud node."
+        )
+        reports = (
+            f"It may lack reports that these gateways have yet to replay: {', '.join(self.unread_gateways)}. "
+            "Take another once they are up or revoked."
+        )
+        return " ".join([entries] * bool(self.lost_indexes) + [reports] * bool(self.unread_gateways))
+
 
 def download_backup(client: ApiClient, file: BinaryIO, path: Path) -> Download:
     """Each attempt starts again, so a pipe or device gets the backup through a temporary file."""

@@ -36,7 +36,7 @@ class BackupWriter:
         backup = Backup(node.anchor.cluster_id, time_s, state.version.number, learning, trusted, b"")
         # The cursors must pass no report of a sensor that the log's snapshot lacks, so both are read at once.
         snapshot, (page_count, pages) = node.log.export_snapshot(), export_pages(node.reports)
-        unread = node.reports.replays.select_unfinished_gateways(state.topology.list_enrolled_gateways())
+        unread = node.reports.list_unreplayed_gateways()
         log_pieces = [piece async for piece in iterate_in_slices(snapshot)]
         pieces = encode_backup(backup, log_pieces, page_count, pages)
         response = create_streamed_response(pieces, None, "application/octet-stream")

@@ -17,7 +17,6 @@ from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.dispatch.alarm_list import AlarmList
 from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.field import queries, views
-from maskvote.cloud.field.alarm_history import EVENT_TABLE
 from maskvote.cloud.field.command_lag import CommandLag
 from maskvote.cloud.field.snapshot import FieldSnapshot
 from maskvote.cloud.field.tables import LABELS
@@ -86,7 +85,7 @@ class FieldReader:
     def get_gauges(self) -> dict[str, float]:
         """The values may be one scrape old, so that no scrape waits for them."""
         now_s = self._node.host.clock.get_time_s()
-        if now_s >= self._gauge_expiry_s and self._node.reports.is_synchronized:
+        if now_s >= self._gauge_expiry_s and self._node.reports.can_derive_alarms:
             self._gauge_expiry_s = now_s + GAUGE_LIFETIME_S
             self._gauge_task = asyncio.create_task(self._refresh_gauges())
         return self._gauges
@@ -103,7 +102,7 @@ class FieldReader:
     async def _wait_for_commands(self, *lags: CommandLag) -> None:
         clock = self._node.host.clock
         deadline_s = clock.get_time_s() + COMMAND_TIMEOUT_S
-        while self._node.reports.is_synchronized and clock.get_time_s() < deadline_s:
+        while self._node.reports.can_derive_alarms and clock.get_time_s() < deadline_s:
             if not any(lag.has_sensors() for lag in lags):
                 return
             await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
@@ -118,8 +117,8 @@ class FieldReader:
             await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
 
     def require_synchronization(self) -> None:
-        """For the alarms, a current peer's events suffice. They are copied long before the records."""
-        if not (self._node.reports.is_synchronized or self._node.reports.catch_up.has_peer_rows(EVENT_TABLE)):
+        """For the alarms, the peers' events suffice. They are copied long before the records."""
+        if not self._node.reports.can_derive_alarms:
             raise NotLeaderError(COPYING_REASON)
 
     async def _refresh_gauges(self) -> None:
@@ -132,10 +131,11 @@ class FieldReader:
     async def authorize_alarm_read(self, request: web.Request) -> bool:
         """Return whether the request has passed a read barrier, and this node's alarms are current.
 
-        Reports need no consensus, so a node without a quorum answers too, if it has caught up since its boot.
+        Reports need no consensus, so a node without a quorum answers too, if its peers or the log's
+        witnesses have shown since its boot that its disk is not old.
         """
         is_current = await pass_read_barrier(self._node, OPTIONAL_BARRIER_TIMEOUT_S)
-        if not self._node.log.is_caught_up:
+        if not (self._node.log.is_caught_up or self._node.reports.can_derive_alarms):
             raise NotLeaderError("this cloud node has not caught up with the log since its start")
         await authorize_request(self._node, request, "read-only", is_current)
         lag = self._node.field.monitor.alarm_lag

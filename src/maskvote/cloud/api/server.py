@@ -175,7 +175,7 @@ async def _build_response(
 
 async def _build_indexes(node: CloudNode, reader: Reader) -> None:
     await prepare_sensor_indexes(node.state)
-    while not (node.log.is_caught_up and node.reports.is_synchronized):
+    while not node.reports.can_derive_alarms:
         await asyncio.sleep(INDEX_POLL_INTERVAL_S)
     with suppress(Exception):  # It must not end the node. The first read repeats it, and logs the error.
         await asyncio.to_thread(build_site_tree, get_sites(node.state))

@@ -83,7 +83,7 @@ class VerdictWatcher:
 
     def _run_step(self) -> None:
         self.handle_log_change()
-        if self._reports.is_synchronized:
+        if self._reports.can_derive_alarms:
             self._queue = self._queue or self._list_changed_alarms()
             for key in list(islice(self._queue, CHECKS_PER_STEP)):
                 del self._queue[key]

@@ -40,7 +40,7 @@ _EMPTY_CHUNK = bytes(SENSORS_PER_KEY * CHECKPOINT_ROW.itemsize)
 class AlarmCheckpoints:
     def __init__(self, host: Host, reports: ReportService) -> None:
         self._host, self._clock = host, reports.clock
-        self._table = reports.add_table(CHECKPOINT_TABLE, self._merge_chunks, SENSORS_PER_KEY)
+        self._table = reports.add_alarm_table(CHECKPOINT_TABLE, self._merge_chunks, SENSORS_PER_KEY)
 
     def find_evaluated_night(self, sensor: int, latest_event: AlarmEvent) -> int:
         """Return 0 unless this node has the checkpoint's events, since they would otherwise be skipped."""

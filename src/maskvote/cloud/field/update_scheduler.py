@@ -98,7 +98,7 @@ class UpdateScheduler:
 
     def schedule_step(self) -> None:
         """Without a step, a worker's result calls it again."""
-        if self._is_scheduled or not self._reports.is_synchronized:
+        if self._is_scheduled or not self._reports.can_derive_alarms:
             return
         can_submit = self._pool.has_capacity and (self._is_small_turn() or self._is_large_turn())
         if can_submit or self._pool.has_results or self._has_inline_work():
@@ -135,7 +135,7 @@ class UpdateScheduler:
         return bool(self.queues.count_sensors(*LARGE_KINDS)) and not must_yield
 
     def _run_step(self) -> None:
-        if not self._reports.is_synchronized:  # After a pause, it may lack the peers' checkpoints.
+        if not self._reports.can_derive_alarms:  # After a pause, it may lack the peers' checkpoints.
             self._is_scheduled = False
             return
         start_s = self._host.clock.get_time_s()

@@ -18,14 +18,14 @@ from maskvote.protocol.report_backhaul import (
 )
 from maskvote.runtime.host import Host
 
-# The log shares the link. Per peer and table, one announcement of at most 6 kB is unacknowledged, and the
-# window of open requests grows only while their replies queue for less than MAX_QUEUE_DELAY_S.
-MAX_ANNOUNCED_BUCKET_COUNT = 512
+# The log shares the link. Per peer and table, a window counts the open requests, and the units of 3 kB in the
+# one unacknowledged announcement. It grows only while the replies queue for less than MAX_QUEUE_DELAY_S.
+ANNOUNCED_BUCKETS_PER_UNIT = 256
 MIN_WINDOW_SIZE, MAX_WINDOW_SIZE, MAX_QUEUE_DELAY_S = 2, 32, 0.1
 # A node that works through a backlog gets most of its peers' rows from the gateways too, and merges them in
 # its workers. Outside a pass, it then requests only this many buckets per tick, peer and table.
 BUSY_BUCKET_COUNT = 1
-# A busy node's own queue also delays the replies. The priority table's rows are small, and must keep up.
+# A busy node's own queue also delays the replies. The alarm tables' rows are small, and must keep up.
 MIN_PRIORITY_WINDOW_SIZE = 24
 BUCKET_INDEX_TYPE = np.dtype("<u4")
 
@@ -55,7 +55,7 @@ class _Exchange:
 
     announced: Digests = field(default_factory=_create_digests)
     unannounced: NDArray[np.intp] = field(default_factory=lambda: np.zeros(0, np.intp))  # bucket indexes
-    awaits_receipt: bool = False
+    announcement_s: float | None = None  # of the one that awaits its receipt
     peer_digests: Digests = field(default_factory=_create_digests)
     merged: Digests = field(default_factory=_create_digests)  # the peer's digest at the last pull in `epoch`
     epoch: _Epoch | None = None
@@ -65,6 +65,11 @@ class _Exchange:
     window_size: int = MIN_WINDOW_SIZE
     min_latency_s: float = math.inf
     request_count: int = 0  # since the last tick
+
+    def update_window(self, latency_s: float) -> None:
+        self.min_latency_s = min(self.min_latency_s, latency_s)
+        step = 1 if latency_s < self.min_latency_s + MAX_QUEUE_DELAY_S else -1
+        self.window_size = min(max(self.window_size + step, MIN_WINDOW_SIZE), MAX_WINDOW_SIZE)
 
 
 def _resize_digests(digests: Digests, length: int) -> Digests:
@@ -81,7 +86,7 @@ class AntiEntropy:
     def __init__(self, host: Host, tables: Mapping[str, ReplicatedTable]) -> None:
         self._host, self._tables, self.sensor_count = host, tables, 0
         self.is_busy: Callable[[], bool] = lambda: False
-        self.priority_table = ""
+        self.alarm_tables: set[str] = set()
         self._exchanges: dict[str, dict[str, _Exchange]] = {}  # by peer and table
 
     def handle_connect(self, peer: str) -> None:
@@ -123,10 +128,14 @@ class AntiEntropy:
             exchange.required = {*exchange.queued, *exchange.requested}
             self._request_buckets(peer, self._tables[name], exchange)
 
-    def is_pass_complete(self, peer: str, table: str | None = None) -> bool:
-        """Without `table`, it must be so for all of them."""
+    def is_pass_complete(self, peer: str) -> bool:
         self._check_epochs(peer)
-        return not any(item.required for name, item in self._exchanges[peer].items() if table in (None, name))
+        return not self.count_required_buckets(peer)
+
+    def has_alarm_rows(self, peer: str) -> bool:
+        """Whether the pass is complete for the `alarm_tables`."""
+        self._check_epochs(peer)
+        return not any(self._exchanges[peer][name].required for name in self.alarm_tables)
 
     def count_required_buckets(self, peer: str) -> int:
         return sum(len(exchange.required) for exchange in self._exchanges[peer].values())
@@ -140,8 +149,10 @@ class AntiEntropy:
                 exchange.peer_digests[buckets] = np.frombuffer(message.digests, DIGEST_TYPE)
                 self._host.send(peer, DigestReceipt(table.name))
                 self._queue_buckets(peer, table, exchange)
-            case DigestReceipt():
-                exchange.awaits_receipt = False
+            case DigestReceipt() if exchange.announcement_s is not None:
+                if len(exchange.unannounced):
+                    exchange.update_window(self._host.clock.get_time_s() - exchange.announcement_s)
+                exchange.announcement_s = None
                 self._send_digests(peer, table, exchange)
             case BucketRequest():
                 self._send_rows(peer, table, exchange, message)
@@ -149,11 +160,12 @@ class AntiEntropy:
                 self._merge_rows(peer, table, exchange, message)
 
     def _send_digests(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
-        if exchange.awaits_receipt or not len(exchange.unannounced):
+        if exchange.announcement_s is not None or not len(exchange.unannounced):
             return
-        buckets, exchange.unannounced = np.split(exchange.unannounced, [MAX_ANNOUNCED_BUCKET_COUNT])
+        bucket_count = ANNOUNCED_BUCKETS_PER_UNIT * exchange.window_size
+        buckets, exchange.unannounced = np.split(exchange.unannounced, [bucket_count])
         digests = _resize_digests(table.compute_bucket_digests(), len(exchange.announced))[buckets]
-        exchange.announced[buckets], exchange.awaits_receipt = digests, True
+        exchange.announced[buckets], exchange.announcement_s = digests, self._host.clock.get_time_s()
         indexes = buckets.astype(BUCKET_INDEX_TYPE).tobytes()
         self._host.send(peer, BucketDigests(table.name, indexes, digests.tobytes()))
 
@@ -175,10 +187,7 @@ class AntiEntropy:
             if key < key_count:
                 table.merge_foreign_row(key, value, reply.ancestors.get(key))
         self._host.counters["pulled_report_rows"] += len(reply.rows)
-        latency_s = self._host.clock.get_time_s() - request.sent_s
-        exchange.min_latency_s = min(exchange.min_latency_s, latency_s)
-        step = 1 if latency_s < exchange.min_latency_s + MAX_QUEUE_DELAY_S else -1
-        exchange.window_size = min(max(exchange.window_size + step, MIN_WINDOW_SIZE), MAX_WINDOW_SIZE)
+        exchange.update_window(self._host.clock.get_time_s() - request.sent_s)
         exchange.peer_digests[reply.bucket] = reply.digest
         if request.epoch == exchange.epoch:
             exchange.merged[reply.bucket] = reply.digest
@@ -214,8 +223,9 @@ class AntiEntropy:
 
     def _request_buckets(self, peer: str, table: ReplicatedTable, exchange: _Exchange) -> None:
         others = [tables[table.name] for name, tables in self._exchanges.items() if name != peer]
-        is_busy, has_priority = self.is_busy(), table.name == self.priority_table
-        is_throttled = is_busy and not (exchange.required or has_priority)
+        has_priority, is_awaited = table.name in self.alarm_tables, bool(exchange.required)
+        is_busy = self.is_busy() or (has_priority and is_awaited)
+        is_throttled = is_busy and not (is_awaited or has_priority)
         window_size = max(exchange.window_size, MIN_PRIORITY_WINDOW_SIZE * (is_busy and has_priority))
         while exchange.queued and len(exchange.requested) < window_size:
             if is_throttled and exchange.request_count >= BUSY_BUCKET_COUNT:

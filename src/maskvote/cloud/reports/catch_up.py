@@ -2,7 +2,7 @@
 
 The evidence is a pass: the node asks a peer for a marker, the peer announces its digests and then sends the
 marker, and the node pulls every bucket that differs. The absence of peers is never evidence
-(journal/catching-up.md).
+(journal/catching-up.md). The alarms need only the part of a pass that covers the alarm tables.
 """
 
 import math
@@ -69,6 +69,7 @@ class _Session:
     sent_unflushed_count: int | None = None  # None until the flush for that request has started
     unsent_marker: PassMarker | None = None  # the answer to it, until the digests are announced
     pass_number: int = 0  # of this node's latest request
+    was_log_caught_up: bool = False  # at that request
     barrier_number: int = 0  # 0 unless that request needs the peer's deferred reports
     unflushed_count: int = 0  # of the peer's sensors with such reports
     request_id: bytes = b""  # It is unique, since an answer may have been queued in an earlier session.
@@ -98,9 +99,11 @@ class CatchUp:
         self._pass_number = self._min_pass_number = 1
         self._barrier_number = 0  # of the latest barrier
         self._evidence: dict[str, PassMarker] = {}  # of each peer's latest complete pass since then
+        self._alarm_evidence: dict[str, PassMarker] = {}  # likewise, of passes over the alarm tables
         self._reconnect_deadlines_s: dict[str, float] = {}
         self._incarnation = self._log.incarnation_counter
         self._is_current = self._was_current = False  # the latter since this node's boot
+        self._has_alarms = self._had_alarms = False  # likewise, for the alarm tables
         self._is_new, self._request_count, self._is_restoring = False, 0, False
         self._tick_s = self._live_peer_s = self._current_leader_s = host.clock.get_time_s()
         self._current_peer_s = self._takeover_s = self._resume_s = -math.inf
@@ -120,21 +123,16 @@ class CatchUp:
     @property
     def is_synchronized(self) -> bool:
         """Whether this node is current, or was so and hears no peer that could derive the alarms instead."""
-        if self.is_current:
-            return True
-        is_timed_out = self._host.clock.get_time_s() >= self._current_peer_s + CURRENT_PEER_TIMEOUT_S
-        return self._was_current and self.is_complete and is_timed_out
+        return self.is_current or (self._was_current and self._is_without_current_peer())
 
-    def has_peer_rows(self, table: str) -> bool:
-        """Whether this node's copy is complete, and its pass over a current peer has finished that table."""
-        self._check_absence()
-        return self.is_complete and any(
-            session.marker is not None
-            and self._read_state(session.marker.status) is CopyState.CURRENT
-            and session.pass_number >= self._min_pass_number
-            and self._log.commit_index >= session.marker.commit_index
-            and self._exchanges.is_pass_complete(peer, table)
-            for peer, session in self._sessions.items()
+    @property
+    def can_derive_alarms(self) -> bool:
+        """Like `is_synchronized`, for the alarm tables alone, and also while the log lacks its witnesses.
+
+        The records may then lack reports that a peer has, as they do in any backlog.
+        """
+        return (
+            self.is_synchronized or self._has_alarms or (self._had_alarms and self._is_without_current_peer())
         )
 
     def get_status(self) -> CopyStatus:
@@ -228,7 +226,9 @@ class CatchUp:
         for peer, session in self._sessions.items() if self.is_loaded else ():
             self._answer_request(peer, session)
             self._advance_pass(peer, session)
-        if not self._is_current and self._has_sufficient_evidence():
+        if not self._has_alarms and self._has_alarm_evidence():
+            self._has_alarms = self._had_alarms = True
+        if not self._is_current and self._has_sufficient_evidence(self._evidence):
             if not self.is_complete:
                 for marker in self._evidence.values():
                     self._cursors.adopt_cursors(marker.cursors)
@@ -260,6 +260,10 @@ class CatchUp:
             self._current_peer_s = -math.inf  # `update_state` sets it again for a live peer.
         self._mark_outdated()
 
+    def _is_without_current_peer(self) -> bool:
+        is_timed_out = self._host.clock.get_time_s() >= self._current_peer_s + CURRENT_PEER_TIMEOUT_S
+        return self.is_complete and is_timed_out
+
     def _await_peer(self, peer: str) -> None:
         self._reconnect_deadlines_s.setdefault(peer, self._host.clock.get_time_s() + RECONNECT_TIMEOUT_S)
 
@@ -280,6 +284,7 @@ class CatchUp:
 
     def _mark_outdated(self) -> None:
         self._is_current, self._evidence, self._reconnect_deadlines_s = False, {}, {}
+        self._has_alarms, self._alarm_evidence = False, {}
         self._pass_number = self._min_pass_number = self._pass_number + 1
 
     def _answer_request(self, peer: str, session: _Session) -> None:
@@ -311,8 +316,11 @@ class CatchUp:
             # With an older log, this node would skip the rows of the sensors that it does not know.
             has_log = self._log.commit_index >= marker.commit_index
             session.is_pass_complete = has_log and self._exchanges.is_pass_complete(peer)
-            if session.is_pass_complete and session.pass_number >= self._min_pass_number:
-                self._evidence[peer] = marker
+            if has_log and session.pass_number >= self._min_pass_number:
+                if self._exchanges.has_alarm_rows(peer):
+                    self._alarm_evidence[peer] = marker
+                if session.is_pass_complete and session.was_log_caught_up:
+                    self._evidence[peer] = marker
         has_better_copy = (
             not self._is_current
             and marker is not None
@@ -322,8 +330,9 @@ class CatchUp:
         # An outdated node does not wait for the peer's deferred reports, and repeats a barrier's pass later.
         barrier_number = self._barrier_number if self._is_current else 0
         is_stale = session.pass_number < self._pass_number or session.barrier_number < barrier_number
-        if self._log.is_caught_up and (is_stale or has_better_copy):
-            session.barrier_number = barrier_number
+        is_stale |= session.was_log_caught_up != self._log.is_caught_up
+        if (self._log.is_caught_up or self.is_complete) and (is_stale or has_better_copy):
+            session.barrier_number, session.was_log_caught_up = barrier_number, self._log.is_caught_up
             session.pass_number, session.marker, session.is_pass_complete = self._pass_number, None, False
             self._request_count += 1
             session.request_id = self._log.boot_id + self._request_count.to_bytes(8)
@@ -337,8 +346,16 @@ class CatchUp:
                 self._await_peer(peer)
                 self._host.record_event("reports_catching_up", peer=peer, is_complete=self.is_complete)
 
-    def _has_sufficient_evidence(self) -> bool:
-        states = [self._read_state(marker.status) for marker in self._evidence.values()]
+    def _has_alarm_evidence(self) -> bool:
+        """Without the log's witnesses, only a peer with a complete copy can show that this disk is old."""
+        is_log_confirmed = self._log.is_caught_up or (
+            any(self._read_state(marker.status) for marker in self._alarm_evidence.values())
+            and not self._log.list_forked_pairs()
+        )
+        return self.is_complete and is_log_confirmed and self._has_sufficient_evidence(self._alarm_evidence)
+
+    def _has_sufficient_evidence(self, evidence: Mapping[str, PassMarker]) -> bool:
+        states = [self._read_state(marker.status) for marker in evidence.values()]
         if not states or CopyState.CURRENT in states:
             return bool(states)
         has_complete_copy = self.is_complete or CopyState.COMPLETE in states
@@ -349,7 +366,7 @@ class CatchUp:
         for peer, session in self._sessions.items():
             if session.marker is not None or self._read_state(session.status) is CopyState.CURRENT:
                 awaited.add(peer)
-        return has_complete_copy and awaited <= self._evidence.keys()
+        return has_complete_copy and awaited <= evidence.keys()
 
     def _replace_outdated_leader(self) -> None:
         """Only the leader handles dispatch commands and signs labels, and both need current tables."""

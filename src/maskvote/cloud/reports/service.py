@@ -78,8 +78,13 @@ class ReportService:
 
     @property
     def is_synchronized(self) -> bool:
-        """Whether this node may derive and list alarms. A node that has lost its peers may."""
+        """Whether this node may judge the whole fleet. A node that has lost its peers may."""
         return self.catch_up.is_synchronized
+
+    @property
+    def can_derive_alarms(self) -> bool:
+        """Whether this node may derive and list each sensor's alarms."""
+        return self.catch_up.can_derive_alarms
 
     @property
     def is_current(self) -> bool:
@@ -95,17 +100,18 @@ class ReportService:
     def has_queued_uploads(self) -> bool:
         return self._uploads.has_queued_uploads
 
-    def add_table(self, name: str, merge: MergeFunction, sensors_per_key: int = 1) -> ReplicatedTable:
-        """Before `start`, add a table by sensor index that is replicated, repaired and backed up."""
+    def add_alarm_table(self, name: str, merge: MergeFunction, sensors_per_key: int = 1) -> ReplicatedTable:
+        """Before `start`, add a table by sensor index that is replicated first, repaired and backed up."""
+        self._anti_entropy.alarm_tables.add(name)
         return self.tables.setdefault(name, ReplicatedTable(self._host, name, merge, sensors_per_key))
 
     def prioritize_labelled_sensors(self, get_entries: Callable[[], NDArray[np.uint32]]) -> None:
         """`get_entries()` has the log entry of each sensor's latest label, or 0."""
         self._uploads.get_label_entries = get_entries
 
-    def throttle_copies(self, is_busy: Callable[[], bool], priority_table: str = "") -> None:
-        """While `is_busy()`, the peers' rows of the other tables are pulled slowly, except in a pass."""
-        self._anti_entropy.is_busy, self._anti_entropy.priority_table = is_busy, priority_table
+    def throttle_copies(self, is_busy: Callable[[], bool]) -> None:
+        """While `is_busy()`, only the alarm tables are pulled at full speed, except in a pass."""
+        self._anti_entropy.is_busy = is_busy
 
     def call_when_loaded(self, callback: Callback) -> None:
         if self.is_loaded:
@@ -121,6 +127,13 @@ class ReportService:
 
     def adopt_cursors(self, cursors: dict[int, messages.QueueCursor]) -> None:
         self._uploads.adopt_cursors(cursors)
+
+    def list_unreplayed_gateways(self) -> list[int]:
+        """Until a restore, a gateway that no cloud node has read holds no report that the cloud has lost."""
+        gateways = self._state.topology.list_enrolled_gateways()
+        if not self._state.log.incarnation_counter:
+            gateways = list(filter(self._uploads.has_cursor, gateways))
+        return self.replays.select_unfinished_gateways(gateways)
 
     def list_reported_districts(self) -> NDArray[np.bool_]:
         """Return for each district whether a missing contact means that nobody hears the sensor.
