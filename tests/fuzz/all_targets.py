@@ -8,6 +8,7 @@ from tests.fuzz import (
     radio_targets,
     review_targets,
     round_targets,
+    signal_targets,
     storage_targets,
 )
 
@@ -16,6 +17,7 @@ MODULES = (
     backhaul_targets,
     review_targets,
     round_targets,
+    signal_targets,
     field_targets,
     file_targets,
     storage_targets,

@@ -412,7 +412,7 @@ class RadioNetwork:
             if results:
                 return results[0]
             self.clock.advance_time(0.05)
-        raise AssertionError(f"{operation} did not finish")
+        raise TimeoutError(f"{operation} did not finish")
 
     def run_wake(self, agent):
         result = self.run_operation(agent.fetch)

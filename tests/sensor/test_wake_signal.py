@@ -98,6 +98,15 @@ def test_known_news_cost_one_signal_frame_and_end_after_a_longest_sleep():
     assert network.sent[-1][0] < start_s + LONGEST_SLEEP_S + OCCASION_S
 
 
+def test_a_sensor_that_holds_the_release_reads_no_second_header():
+    network, agent = prepare_rollback()
+    count = agent.host.counters["signal_news_received"]
+    network.roll_back()
+    network.clock.advance_time(FIRST_OCCASIONS_S)
+    assert agent.release == network.release and agent.host.counters["signal_news_received"] == count + 1
+    assert {index for time_s, index, _ in network.sent} == {0, 1}
+
+
 def test_a_fleet_without_carrier_detection_gets_no_signal_and_polls():
     network, agent = prepare_rollback(has_carrier_detection=False)
     network.roll_back()

@@ -138,7 +138,8 @@ class FrameSource:
         )
         intake.host.counters["broadcast_frames" if is_admitted else "broadcast_frames_dropped"] += 1
         intake.host.counters["radio_datagrams"] += is_admitted
-        intake.host.counters["radio_bytes"] += is_admitted * (len(frame.data) + DATAGRAM_OVERHEAD_BYTES)
+        for name in "radio_bytes", "broadcast_bytes":
+            intake.host.counters[name] += is_admitted * (len(frame.data) + DATAGRAM_OVERHEAD_BYTES)
         return is_admitted
 
     def _get_end_s(self, frame: TimedFrame) -> float:

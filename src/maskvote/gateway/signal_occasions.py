@@ -1,6 +1,5 @@
 """Builds the frames of each occasion with news: signal, header, pages and release (wake-signal.md)."""
 
-import hashlib
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -37,7 +36,10 @@ VERIFICATION_TICKS, RUN_GAP_TICKS = 16, 8  # for the sensor to check the signatu
 BUSY_OCCASION_COUNT = 16
 URGENT_CHECK_COUNT = 2  # For this many checks, a release has priority over a running schedule's votes.
 MAX_DUE_ERROR = 4  # occasions, after which another expected time is news
-MIN_PAGE_COUNT, MAX_PAGE_BYTES = 4, 255  # Every sensor listens to one page, so larger ones would cost more.
+MIN_PAGE_COUNT, MAX_PAGE_BYTES = 7, 255  # Every sensor listens to one page, so larger ones would cost more.
+MIN_ENTRY_BYTES = 2
+# A district's sensor indexes may have a common stride, which fills pages unevenly if it divides their count.
+_PAGE_COUNTS = (1, 2, 3, 5, 7, 11, 13, 17, 19, 23, 29, 31, 37, 41, 43, 47, 53, 59, 61)
 
 
 class _Pages(NamedTuple):
@@ -201,10 +203,13 @@ class OccasionBuilder:
             pages.has_standby,
             pages.is_truncated * check,
         )
+        news_id = signals.compute_news_id(facts)
+        if content is not None and due is None and not pages.frames:
+            news_id = signals.get_release_news_id(content.number)
         return Header(
             occasion,
             self._intake.host.get_random_bytes(NONCE_SIZE_BYTES),
-            hashlib.sha256(facts).digest()[: signals.NEWS_ID_SIZE_BYTES],
+            news_id,
             release=content,
             due_occasions=None if due is None else min(max(0, due - occasion), 2**17 - 1),
             pages_standby=pages.has_standby,
@@ -269,14 +274,15 @@ def encode_pages(
     delays_s: Sequence[tuple[int, int]], page_bytes: int, max_count: int
 ) -> tuple[list[bytes], int]:
     """Return up to `max_count` pages, and how many of the first (sensor index, delay) pairs they hold."""
-    entry_count, page_count = len(delays_s), 1
+    counts = [count for count in _PAGE_COUNTS if count <= max_count]
+    entry_count = min(len(delays_s), counts[-1] * page_bytes // MIN_ENTRY_BYTES)
     while entry_count:
-        pages = signals.build_pages(delays_s[:entry_count], page_count)
-        frames = [signals.encode_signal_frame(page, page.index) for page in pages]
-        if (excess := max(map(len, frames)) / page_bytes) <= 1:
-            return frames, entry_count
-        if page_count < max_count:
-            page_count = min(math.ceil(excess * page_count), max_count)
-        else:
-            entry_count = int(entry_count / excess)
+        smallest_bytes = math.inf  # of the largest page
+        for count in counts:
+            if count * page_bytes >= MIN_ENTRY_BYTES * entry_count or count in counts[-3:]:
+                pages = signals.build_pages(delays_s[:entry_count], count)
+                frames = [signals.encode_signal_frame(page, page.index) for page in pages]
+                if (smallest_bytes := min(smallest_bytes, max(map(len, frames)))) <= page_bytes:
+                    return frames, entry_count
+        entry_count = int(entry_count * page_bytes / smallest_bytes)
     return [], 0

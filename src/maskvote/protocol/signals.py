@@ -20,6 +20,7 @@ PART_OVERHEAD_BYTES = FRAME_HEADER_BYTES + 3 + 1
 MIN_SIGNAL_TICKS = 12  # so that the samples of a check are at least one tick apart
 _SIGNAL_CODE, _HEADER_CODE, _PAGE_CODE = 5, 6, 7
 _TICK_BITS = 14
+_HASHED_NEWS_FLAG = 0x8000
 
 
 class SignalSettings(msgspec.Struct, frozen=True, gc=False):
@@ -58,6 +59,17 @@ class Page(msgspec.Struct, frozen=True, gc=False):
 
     index: int
     delays_s: dict[int, int]
+
+
+def get_release_news_id(release_number: int) -> bytes:
+    """Return the ID of news that are only this release, so that a sensor which holds it needs no header."""
+    return (release_number % _HASHED_NEWS_FLAG).to_bytes(NEWS_ID_SIZE_BYTES)
+
+
+def compute_news_id(facts: bytes) -> bytes:
+    """Return the ID of any other news."""
+    value = int.from_bytes(hashlib.sha256(facts).digest()[:NEWS_ID_SIZE_BYTES])
+    return (value | _HASHED_NEWS_FLAG).to_bytes(NEWS_ID_SIZE_BYTES)
 
 
 def has_model_section(sections: Container[Section]) -> bool:

@@ -82,7 +82,7 @@ class SensorAgent:
         self.votes = PendingVotes(store, link)
         self.listener = BroadcastListener(store, config, self.settings, self.models, self.budget, self.timing)
         self.signal = SignalListener(
-            store, config, enrollment.cluster_id, self.budget, self.timing, self.listener
+            store, config, enrollment.cluster_id, self.models, self.budget, self.timing, self.listener
         )
         self._fetcher = Fetcher(
             store,

@@ -77,6 +77,9 @@ class SensorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     attempts_per_gateway: Annotated[int, msgspec.Meta(ge=1, le=16)] = 4
     max_burst_length: Annotated[int, msgspec.Meta(ge=1, le=MAX_BURST_LENGTH)] = MAX_BURST_LENGTH
     broadcast_address: str | None = None  # None: that of the enrollment file
+    # Off: a sensor cannot know its driver's file. With it, news arrives within the check interval, not the
+    # poll interval. Set it if the radio has one, and the device stays on (journal/wake-signal.md).
+    carrier_path: Path | None = None
     broadcast_jitter_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.02
 
     def __post_init__(self) -> None:

@@ -21,6 +21,7 @@ from maskvote.runtime.logs import log_event
 from maskvote.runtime.scrubbing import start_scrubbing
 from maskvote.sensor.agent import SensorAgent, WakeResult
 from maskvote.sensor.broadcast_socket import BroadcastSocket
+from maskvote.sensor.carrier_file import CarrierSocket
 from maskvote.sensor.clip_history import HISTORY_TABLE, ClipHistory
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.gateway_socket import GatewaySocket, SocketAddress
@@ -91,6 +92,10 @@ class SensorProcess:
         radio, address = enrollment.parameters.radio, config.broadcast_address
         if address := radio.broadcast_address if radio and address is None else address:
             agent.listener.receiver = BroadcastSocket(address, config.max_datagram_bytes)
+            if config.carrier_path is not None and not agent.clock.can_power_off:
+                agent.signal.attach_receiver(
+                    CarrierSocket(address, config.max_datagram_bytes, config.carrier_path)
+                )
         self._scheduler = WakeScheduler(agent, self._compute_vote, self._handle_wake_end)
         feature_version = self._settings.scaling.feature_version
         self._files = LocalClips(config.recordings_directory, feature_version, host.store)

@@ -29,6 +29,7 @@ from maskvote.sensor.broadcast_listener import BroadcastListener
 from maskvote.sensor.broadcast_window import Receiver
 from maskvote.sensor.budget import AirtimeBudget, Reservation
 from maskvote.sensor.config import SensorConfig
+from maskvote.sensor.held_models import HeldModels
 from maskvote.sensor.signal_check import Listen, OccasionReceiver
 from maskvote.sensor.signal_track import SignalTrack, convert_ticks
 from maskvote.sensor.state import SensorStore
@@ -83,6 +84,7 @@ class SignalListener:
         "_config",
         "_gateways",
         "_is_asking",
+        "_models",
         "_partial_object",
         "_receiver",
         "_savings_starts_s",
@@ -96,12 +98,13 @@ class SignalListener:
         store: SensorStore,
         config: SensorConfig,
         cluster_id: bytes,
+        models: HeldModels,
         budget: AirtimeBudget,
         timing: WakeTiming,
         windows: BroadcastListener,
     ) -> None:
         self._store, self._config, self._cluster_id = store, config, cluster_id
-        self._budget, self._timing, self._windows = budget, timing, windows
+        self._models, self._budget, self._timing, self._windows = models, budget, timing, windows
         self._receiver: CarrierReceiver | None = None
         self._gateways: dict[int, _Gateway] = {}
         self._check: _Check | None = None
@@ -205,6 +208,8 @@ class SignalListener:
             return track.record_silence()
         if signal is None:
             return track.record_failure()
+        if signal.news_id == signals.get_release_news_id(self._models.verified_release_number):
+            return track.record_news(signal.news_id, None)
         header = yield from receiver.receive_header(signal)
         host.counters["rejected_signal_header"] += receiver.rejected_count
         if header is not None and (yield from self._receive_news(index, receiver, header)):

@@ -8,7 +8,7 @@ from maskvote.training.plan_radio import CREDIT_LIFETIME_S, ROLLOUT_OCCUPANCY, R
 
 # A calibrated sensor needs one group of samples for 22 h. A signal also has room for this many frames.
 SIGNAL_DURATION_S, MIN_SIGNAL_FRAME_COUNT, SIGNAL_FRAME_BYTES = 3.0, 36, 60
-SIGNALS_PER_CHECK_INTERVAL = 32  # bounds the duration for a short interval
+SIGNALS_PER_CHECK_INTERVAL = 64  # bounds the duration for a short interval
 NOMINAL_BODY_BYTES = 5500  # The header's copies and a release's fragments, with all their headers.
 # A nominal occasion takes this share of the gateway's airtime. One with many pages may take the second.
 OCCASION_SHARE, MAX_OCCASION_SHARE = 0.5, 0.7

@@ -102,8 +102,9 @@ def test_load_test_writes_no_accuracy_and_its_meter_agrees_with_the_gateways(tmp
     summary = run_scenario_keys(tmp_path, **SMALL)
     assert summary.keys() >= COMMON_KEYS
     assert not ACCURACY_KEYS & {*summary, *summary["rounds"][0]}
+    counters = summary["counters"]["gateway"]
     assert 30 * (summary["radio_seconds_mean"] - summary["listening_seconds_mean"]) == pytest.approx(
-        8 * summary["counters"]["gateway"]["radio_bytes"] / 20000
+        8 * (counters["radio_bytes"] - counters["broadcast_bytes"]) / 20000
     )
 
 

@@ -20,7 +20,7 @@ def run_month(directory, has_rollback=False, **radio):
 
 
 def test_a_month_has_every_poll_and_report_and_weighs_slow_sensors(tmp_path):
-    summary, verdict = run_month(tmp_path / "fast", has_rollback=True)
+    summary, verdict = run_month(tmp_path / "fast", has_rollback=True, check_interval_s=0)
     schedule, rollback = summary["schedules"]
     assert (schedule["release_number"], rollback["release_number"]) == (2, 3)
     assert 3 * 3600 < rollback["training_duration_s"] < 12 * 3600
@@ -29,7 +29,15 @@ def test_a_month_has_every_poll_and_report_and_weighs_slow_sensors(tmp_path):
     reports_s = 29 * 2 * 8 * 10 / 20000  # Both gateways get each night's batch, of at least 10 bytes.
     assert 4 * 29 * MIN_POLL_S + reports_s < idle_s < 1.3 * 4 * 30 * MIN_POLL_S
 
-    summary, verdict = run_month(tmp_path / "slow", slow_share=0.1)
+    summary, verdict = run_month(tmp_path / "slow", slow_share=0.1, check_interval_s=0)
     slow_idle_s = summary["radio_seconds_per_month"] - summary["radio_seconds_mean"]
     assert slow_idle_s == pytest.approx((0.9 + 0.1 * 10) * idle_s, rel=0.05)
     assert np.count_nonzero(verdict.airtime.total > 3 * np.median(verdict.airtime.total)) == 2
+
+
+def test_the_signal_delivers_a_rollback_within_a_check_and_its_samples_are_metered(tmp_path):
+    summary, _ = run_month(tmp_path, has_rollback=True)
+    schedule, rollback = summary["schedules"]
+    assert rollback["training_duration_s"] < 2.5 * 3600
+    idle_s, samples_s = summary["radio_seconds_per_month"] - schedule["radio_seconds_mean"], 12 * 3 * 0.002
+    assert 29 * (4 * MIN_POLL_S + samples_s) < idle_s < 1.3 * 30 * (4 * MIN_POLL_S + samples_s)

@@ -8,7 +8,8 @@ A seed fixes a schedule of faults and commands, so any failure repeats exactly o
 A cluster has 3 to 6 gateways, 5 to 9 sensors, a tiny network, random votes and rounds of 2 s. For 12
 simulated seconds it gets up to 16 faults, half of them right after a protocol event. Then all are repaired,
 slow or cut links between cloud nodes only after a commit, and it must converge. A schedule takes about 0.5
-CPU seconds. `test_idle_schedules.py` runs the same faults after training has ended. `--duty-cycle` limits the
+CPU seconds. `test_idle_schedules.py` runs the same faults after training has ended, and
+`test_signal_schedules.py` does so with sensors that listen for the wake-up signal. `--duty-cycle` limits the
 gateways, floods them with hellos, and checks P13 at each transmission. `--broadcast` broadcasts each round's
 release among injected frames. `--stages` stages each round's release, and ends each stage at random.
 `--upgrades` installs a next release on random nodes, removes it again, and finalizes it at any time.

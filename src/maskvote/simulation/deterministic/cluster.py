@@ -73,7 +73,13 @@ class SimulatedCluster:
         self.backhaul = Backhaul(self.scheduler, defaults.LINK_TIMEOUT_S, max_delay_s / 10, max_delay_s)
         self.backhaul.on_send = self.checker.observe_message
         self.radio = Radio(self.scheduler)
-        self.broadcasts, self.has_broadcasts = BroadcastMedium(self.scheduler, self.radio), False
+        radio = deployment.enrollment.parameters.radio
+        self.has_signal = radio is not None and bool(radio.broadcast_address)
+        self.bits_per_second = radio.bits_per_second if radio and self.has_signal else RADIO_BITS_PER_SECOND
+        self.broadcasts, self.has_broadcasts = (
+            BroadcastMedium(self.scheduler, self.radio, self.bits_per_second),
+            False,
+        )
         self.clouds = [self._create_machine(name, partial(self._create_cloud, name)) for name in CLOUD_NAMES]
         self.gateways: list[Machine[GatewayNode]] = []
         self.sensors: list[Machine[SensorAgent]] = []
@@ -132,7 +138,7 @@ class SimulatedCluster:
     def check_airtime(self) -> None:
         """A schedule is shorter than an hour, so its total is the worst window."""
         for name, limit_s in self.airtime_limits_s.items():
-            airtime_s = 8 * self.radio.metered_bytes[name] / RADIO_BITS_PER_SECOND
+            airtime_s = 8 * self.radio.metered_bytes[name] / self.bits_per_second
             airtime_s += self.broadcasts.listening_s[name]
             require(
                 airtime_s <= limit_s, partial("P6: {} used {} s of its {} s".format, name, airtime_s, limit_s)
@@ -221,7 +227,7 @@ class SimulatedCluster:
             sensor_index=index,
             secret=self._derive_secret(index).hex(),
             gateways=tuple(GatewayAddress(gateway, "simulated:2") for gateway in district.get_gateways()),
-            bits_per_second=RADIO_BITS_PER_SECOND,
+            bits_per_second=self.bits_per_second,
             seconds_per_hour=self.airtime_limits_s.get(name, UNLIMITED_AIRTIME_S),
             max_datagram_bytes=defaults.MAX_DATAGRAM_BYTES,
             reply_timeout_s=REPLY_TIMEOUT_S,
@@ -246,6 +252,8 @@ class SimulatedCluster:
         agent.is_abstaining, agent.review.has_clips = agent.sensor_index in self.unlabelled_sensors, True
         if self.has_broadcasts:
             agent.listener.receiver = SimulatedReceiver(self.broadcasts, machine.name, machine.process)
+        if self.has_signal:
+            agent.signal.attach_receiver(SimulatedReceiver(self.broadcasts, machine.name, machine.process))
         WakeScheduler(agent, lambda _: self._draw_vote(agent)).start()
         return agent
 

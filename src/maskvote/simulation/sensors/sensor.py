@@ -67,6 +67,9 @@ class _InterceptedAgent(SensorAgent):
     def receive_broadcast(self, on_done: DoneCallback) -> None:
         self.sensor.call_when_awake(partial(super().receive_broadcast, on_done))
 
+    def check_signal(self, on_done: DoneCallback) -> None:
+        self.sensor.call_when_awake(partial(super().check_signal, on_done))
+
 
 class SimulatedSensor:
     """It powers on at `boot_time_s`. While it is in `context.held_sensors`, `payload` can be replaced.
@@ -202,7 +205,9 @@ class SimulatedSensor:
         if self.unreported_counts is not None and not self.agent.journal.next_number:
             add_labelled_batches(self.agent.journal, self.unreported_counts)
         if self._lane.medium.environment.radio.broadcast and not context.is_slow.item(self.position):
-            self.agent.listener.receiver = BroadcastReceiver(self.index, self._lane, self.clock)
+            self.agent.listener.receiver = receiver = BroadcastReceiver(self.index, self._lane, self.clock)
+            if not context.is_polling.item(self.position):
+                self.agent.signal.attach_receiver(receiver)
 
     def _boot_agent(self) -> None:
         if not self._is_reporting:
