@@ -3,12 +3,14 @@
 import json
 import subprocess
 import sys
+from datetime import datetime
 
 import pytest
 
 from maskvote.model.model_file import load_model
 from tests.cli.test_initial_release import InitializedCluster
 from tests.provisioning.running_cluster import run_cli, wait_until
+from tests.recordings.clip_files import write_time_stamp
 from tests.upgrade.clips import (
     SENSOR_NAMES,
     write_clips,
@@ -38,6 +40,8 @@ def cluster(tmp_path):
 
 def test_version_0_raises_alarms_while_the_release_awaits_approval(cluster):
     write_leak_nights(cluster.directory / "recordings")
+    for path in (cluster.directory / "recordings").glob("*/nights/*.wav"):
+        write_time_stamp(path, datetime.fromisoformat(path.stem).timestamp())
     cluster.start_sensors()
     progress = cluster.wait_for_status(lambda status: status.progress.unapproved_version).progress
     assert progress.released_version is None and ADVICE in progress.release_note

@@ -8,7 +8,7 @@ from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT
 from tests.cloud.dashboard.browser import needs_chromium
 from tests.cloud.dashboard.test_dispatch_pages import open_dashboard, run_action
 from tests.provisioning.running_cluster import RunningCluster, wait_until
-from tests.recordings.clip_files import generate_samples, write_clip
+from tests.recordings.clip_files import generate_samples, write_clip, write_time_stamp
 
 SCHEDULE = {"sensors_per_district": 1, "round_count": 1, "round_period_s": 0.15}
 
@@ -34,8 +34,10 @@ def close_in_browser(cluster, alarm):
 def test_a_sensor_without_labels_votes_in_a_labelled_round_once_its_alarm_is_closed(tmp_path, close_alarm):
     with RunningCluster(tmp_path / "cluster", districts=("d0",), **SCHEDULE) as cluster:
         for age_days in range(1, DEFAULT_MIN_VOTE_CLIP_COUNT + 1):  # Any real sound is uncertain here.
-            name = time.strftime("%Y%m%dT020000Z.wav", time.gmtime(time.time() - age_days * 86400))
-            write_clip(cluster.directory / "recordings/s0-0" / name, generate_samples(age_days))
+            write_clip(
+                path := cluster.directory / f"recordings/s0-0/{age_days}.wav", generate_samples(age_days)
+            )
+            write_time_stamp(path, (time.time() // 86400 - age_days) * 86400 + 7200)
         cluster.run("pause")
         cluster.start_sensors()
         (alarm,) = wait_until(lambda: cluster.run_json("alarms", "--sensor", "s0-0"), "an alarm")

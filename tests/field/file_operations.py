@@ -13,7 +13,7 @@ FILE_OPERATIONS = ("copy", "copy_with_stamp", "hard_link", "symbolic_link", "mov
 def apply_file_operation(operation, clip, name):
     """A new file is called `name`, beside `clip`."""
     target, stamp = clip.with_name(name), Path(f"{clip}.stamp")
-    if operation == "copy_with_stamp" and is_capture_stamp(read_stamp(clip)):  # It gets a new file time.
+    if operation == "copy_with_stamp" and is_capture_stamp(read_stamp(clip, b"")):  # It gets a new file time.
         shutil.copy(stamp, f"{target}.stamp")
         shutil.copy(clip, target)
     elif operation.startswith("copy"):

@@ -25,6 +25,7 @@ def list_entries(sensor):
 
 
 def count_recorded_clips(sensor):
+    """The first scan's clips count too."""
     return sum(entry.batch.clip_count for entry in list_entries(sensor) if not entry.batch.is_imported)
 
 
@@ -120,6 +121,7 @@ def test_a_new_stamp_is_a_new_recording_even_with_the_same_audio_name_and_time(t
 @pytest.mark.parametrize("stamp_format", ["current", "current_unscanned", "0.4.0"])
 def test_a_ring_buffer_keeps_raising_alarms_after_its_import(tmp_path, monkeypatch, stamp_format):
     sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_wake(-80, -12)
     clips = [sensor.write_clip(24 * day + 2, "Q", name=f"slot-{day % 2}.wav") for day in (-3, -2)]
     import_clips([sensor.directory], sensor.directory, False)
     for clip in clips * (stamp_format == "0.4.0"):
@@ -153,7 +155,7 @@ def test_a_release_rescores_recorded_nights_whose_clips_were_imported_later(tmp_
     import_clips([sensor.directory], sensor.directory, False)
     sensor.run_wake(60)
     number = deploy_release(sensor, 70)
-    assert [entry.release for entry in list_entries(sensor)] == [number] * 6
+    assert [entry.release for entry in list_entries(sensor)] == [number] * 3
     assert len(sensor.process._history.clips.names) == 3
 
 
@@ -362,15 +364,15 @@ def test_an_import_counts_clips_that_a_scan_found_after_their_night(
     assert summarize_nights(read_journals(sensor, 17))[0] == (3, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_an_import_of_a_first_scans_clips_changes_no_night(tmp_path, monkeypatch):
+def test_an_import_of_a_first_scans_clips_counts_each_clip_once(tmp_path, monkeypatch):
     sensor = RecordingSensor(tmp_path, monkeypatch)
     clips = [sensor.write_clip(hour, letter) for hour, letter in enumerate("QQQLL")]
     sensor.run_wake(8, 9)
-    import_clips(clips[3:], sensor.directory, True)
-    for hour in (9, 10):
+    for hour, imported in enumerate((clips[3:], clips), 9):
+        import_clips(imported, sensor.directory, True)
         sensor.run_wake(hour, hour + 1)
-    assert summarize_nights(read_journals(sensor, 11)) == [(5, False)]
+    sensor.run_wake(11, 12)
+    assert summarize_nights(read_journals(sensor, 12)) == [(5, False)]
 
 
 def test_imported_clips_between_scanned_ones_count_in_their_nights(tmp_path, monkeypatch):

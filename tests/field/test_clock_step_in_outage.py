@@ -14,7 +14,7 @@ known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="READ
 
 @pytest.mark.parametrize(
     ("last_sleep_hours", "step_hours", "step_hour"),
-    [(16, 24, 40), (16, 44, 63), pytest.param(16, 12, 77, marks=known_issue)],
+    [(16, 24, 40), (16, 44, 63), (16, 12, 77), pytest.param(30, 24, 77, marks=known_issue)],
 )
 def test_a_clock_step_in_an_outage_moves_no_stamped_clip(
     tmp_path, monkeypatch, last_sleep_hours, step_hours, step_hour

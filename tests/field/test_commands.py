@@ -10,7 +10,7 @@ import pytest
 
 from maskvote.errors import InputError
 from tests.provisioning.running_cluster import RunningCluster, wait_until
-from tests.recordings.clip_files import generate_samples, write_clip
+from tests.recordings.clip_files import generate_samples, write_clip, write_time_stamp
 
 
 def test_labels_go_in_and_alarms_come_out(tmp_path, capsys):
@@ -21,7 +21,8 @@ def test_labels_go_in_and_alarms_come_out(tmp_path, capsys):
         assert "with version 0" in capsys.readouterr().err
         assert "none yet" in cluster.run("evaluate")
         for day in days:  # The cluster's trusted clips are random numbers, so any real sound is uncertain.
-            write_clip(cluster.directory / "recordings" / "s0-1" / f"{day}.wav", generate_samples(1))
+            write_clip(path := cluster.directory / "recordings" / "s0-1" / f"{day}.wav", generate_samples(1))
+            write_time_stamp(path, time.mktime(time.strptime(f"{day} 12", "%Y-%m-%d %H")))
         cluster.start_sensors()
         cluster.run("rollback", 0)
         cluster.wait_for_status(lambda status: status.progress.released_version is not None)

@@ -1,4 +1,4 @@
-"""A repeated import corrects a clip's date, and a repeated download does not."""
+"""`--correct-dates` replaces an imported clip's date, and nothing else does."""
 
 import os
 import shutil
@@ -23,8 +23,8 @@ def download_clips(sensor, directory, hours):
     return paths
 
 
-def import_and_report(sensor, directory, hour):
-    import_clips([directory], sensor.directory, True)
+def import_and_report(sensor, directory, hour, corrects_dates=False):
+    import_clips([directory], sensor.directory, True, corrects_dates)
     sensor.run_wake(hour, hour + 1)
     sensor.run_wake(hour + 1, hour + 2)
 
@@ -52,7 +52,7 @@ def test_a_second_import_corrects_the_dates(tmp_path, monkeypatch, correction, i
             path.rename(directory / format_name(hour))
     if correction == "name_before_a_scan":
         sensor.run_wake(62.5, 63)
-    import_and_report(sensor, directory, 63)
+    import_and_report(sensor, directory, 63, corrects_dates=True)
     assert count_scored_clips(sensor) == [1, 1, 1] and sensor.list_states() == ["LEAK"]
     entry_count = len(list_entries(sensor))
     for path in sensor.directory.rglob("*.wav"):
@@ -94,7 +94,6 @@ def test_the_date_of_a_copy_moves_no_clip(tmp_path, monkeypatch, hour, is_in_nam
     assert sensor.list_states() == ["LEAK"]
 
 
-@known_issue
 @pytest.mark.parametrize("had_dated_names", [False, True])
 def test_a_clip_whose_name_and_time_are_corrected_counts_once(tmp_path, monkeypatch, had_dated_names):
     sensor = RecordingSensor(tmp_path, monkeypatch)
@@ -105,17 +104,16 @@ def test_a_clip_whose_name_and_time_are_corrected_counts_once(tmp_path, monkeypa
     path = path.rename(path.with_name(format_name(2)))
     if not had_dated_names:
         os.utime(path, (convert_hour(2),) * 2)
-    import_and_report(sensor, tmp_path / "download", 63)
+    import_and_report(sensor, tmp_path / "download", 63, corrects_dates=True)
     assert count_scored_clips(sensor) == [1]
 
 
-@known_issue
 def test_a_second_import_corrects_a_single_night(tmp_path, monkeypatch):
     sensor = RecordingSensor(tmp_path, monkeypatch)
     (path,) = download_clips(sensor, tmp_path / "download", [DOWNLOAD_HOUR])
     import_and_report(sensor, tmp_path / "download", 61)
     path.rename(path.with_name(format_name(2)))
-    import_and_report(sensor, tmp_path / "download", 63)
+    import_and_report(sensor, tmp_path / "download", 63, corrects_dates=True)
     assert list_entries(sensor)[-1].batch.declared_start_s == convert_hour(2)
 
 

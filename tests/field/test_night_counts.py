@@ -25,6 +25,7 @@ def list_night_letters(sensor):
 
 
 def test_each_night_of_equal_scores_counts(sensor):
+    sensor.run_wake(-12, 6)
     for day in range(4):
         path = sensor.write_clip(24 * day + 2, "Q", name="{time:%FT%H%MZ}.wav")
         path.write_text("[-3, 0, 1]")

@@ -47,7 +47,7 @@ def test_reports_that_a_gateway_has_queued_are_spread_by_the_planned_sleeps():
 
 @pytest.mark.parametrize("outage_days", [range(2, 3), range(4, 5), range(2, 5)])
 def test_a_backhaul_outage_past_noon_moves_no_stamped_batch_to_a_later_night(outage_days):
-    """The sensor boots daily at 02:00, although it had planned a sleep of one hour."""
+    """The sensor boots daily at 02:00, although it had planned a sleep of one hour. The gateway says when."""
     stamps = [Stamp(1 + day, 60 * day) for day in range(5)]
     outage_hours = 24 * outage_days[0] + 1, 24 * outage_days[-1] + 14
     tokens, arrivals = (
@@ -58,7 +58,10 @@ def test_a_backhaul_outage_past_noon_moves_no_stamped_batch_to_a_later_night(out
         for hour in outage_hours
     )
     batches = [Batch(BatchSource.STAMPS, stamp, stamp, 1) for stamp in stamps]
-    dates = date_batches(Timeline(tokens, arrivals, arrivals[-1][1]), batches, load_calendar())
+    receipt_times_s = {stamps[day]: ORIGIN_S + HOUR_S * (24 * day + 2) for day in outage_days}
+    dates = date_batches(
+        Timeline(tokens, arrivals, arrivals[-1][1], receipt_times_s), batches, load_calendar()
+    )
     assert [date.night - FIRST_DAY for date in dates] == list(range(5))
 
 
@@ -103,15 +106,18 @@ def test_a_step_of_the_recorder_gives_no_clip_a_range_without_its_time(wake_hour
     assert len({date.night for date in dates}) == 10
 
 
-def test_files_that_come_late_keep_their_nights():
+def test_files_that_come_late_count_in_the_night_of_their_scans_and_get_no_label_of_it():
     dates = date_scans([(255, []), (255.1, [122, 146]), (255.2, [170]), (255.3, [194]), (255.4, [194.1])])
-    assert [date.night - FIRST_DAY for date in dates] == [5, 6, 7, 8, 8]
+    assert [date.night - FIRST_DAY for date in dates] == [11] * 5
+    assert all(date.clip_times.earliest_s <= ORIGIN_S + 195 * HOUR_S for date in dates)
 
 
 def test_copied_old_clips_are_outliers_without_the_label_of_their_arrival():
     dates = date_scans([(246, [242]), (270, [26, 50, 266]), (275, [74]), (294, [290])])
-    assert [not date.evidence for date in dates] == [False, True, True, False, True, False]
-    assert all(date.clip_times.earliest_s <= ORIGIN_S + 74 * HOUR_S for date in dates if not date.evidence)
+    assert [not date.is_confirmed for date in dates] == [False, True, True, False, True, False]
+    assert all(
+        date.clip_times.earliest_s <= ORIGIN_S + 74 * HOUR_S for date in dates if not date.is_confirmed
+    )
 
 
 @pytest.mark.parametrize("seed", range(100))

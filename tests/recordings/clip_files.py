@@ -1,5 +1,6 @@
 """Small clips, manifests and models for tests."""
 
+from datetime import UTC, datetime
 from functools import cache
 
 import numpy as np
@@ -25,6 +26,10 @@ def generate_samples(seed, sample_rate_hz=8000, duration_s=0.25, is_leak=False):
     samples = np.fft.irfft(np.fft.rfft(rng.standard_normal(count)) * gains, count)
     samples += rng.uniform(0, 0.3) * np.sin(2 * np.pi * 50 * np.arange(count) / sample_rate_hz)
     return (samples / np.abs(samples).max() * rng.uniform(0.1, 0.9)).astype(np.float32)
+
+
+def write_time_stamp(path, time_s):
+    path.with_name(f"{path.name}.stamp").write_text(f"{datetime.fromtimestamp(time_s, UTC):%FT%TZ}\n")
 
 
 def write_clip(path, samples, sample_rate_hz=8000, subtype="PCM_16"):

@@ -13,7 +13,7 @@ from maskvote.errors import InputError
 from maskvote.sensor.boot_clock import get_boot_time_s
 from maskvote.sensor.clip_import import import_clips
 from maskvote.sensor.config import GatewayAddress, SensorConfig
-from maskvote.sensor.stamp_files import compute_capture_age_s, read_stamp
+from maskvote.sensor.stamp_files import compute_capture_age_s, compute_file_hash, read_stamp
 from tests.sensor.radio_harness import format_sensor_config
 
 RECORDER = Path(__file__).parents[2] / "examples" / "record_clip.sh"
@@ -22,7 +22,7 @@ RECORDER = Path(__file__).parents[2] / "examples" / "record_clip.sh"
 def test_the_example_recorders_stamp_dates_its_clip_only_in_this_boot(tmp_path):
     start_s = get_boot_time_s()
     subprocess.run(["sh", RECORDER, tmp_path, "touch"], check=True)
-    (stamp,), end_s = map(read_stamp, tmp_path.glob("*.wav")), get_boot_time_s()
+    (stamp,), end_s = [read_stamp(clip, b"") for clip in tmp_path.glob("*.wav")], get_boot_time_s()
     assert 99 <= compute_capture_age_s(stamp, end_s + 100) <= 101 + end_s - start_s
     assert compute_capture_age_s(b"0" + stamp, end_s) is compute_capture_age_s(stamp, start_s - 5) is None
 
@@ -36,7 +36,9 @@ def test_an_import_keeps_file_times_and_neither_repeats_nor_overwrites_a_clip(tm
         arguments = [sys.executable, "-m", "maskvote", "sensor", "import", "sensor.toml", "a.wav", "--alarms"]
         subprocess.run(arguments, check=True, cwd=tmp_path)
     clips = sorted((tmp_path / "recordings").rglob("*.wav"))
-    assert [(clip.read_text(), clip.stat().st_mtime, read_stamp(clip)) for clip in clips] == [
+    assert [
+        (clip.read_text(), clip.stat().st_mtime, read_stamp(clip, compute_file_hash(clip))) for clip in clips
+    ] == [
         (content, 5000, f"import alarms\n{hashlib.sha256(content.encode()).hexdigest()}\n".encode())
         for content in ("first", "second")
     ]

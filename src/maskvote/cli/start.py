@@ -33,6 +33,7 @@ def run_start_command(
         start_process,
     )
     from maskvote.runtime.launcher import stop_processes
+    from maskvote.sensor.stamp_files import STAMP_SUFFIX
 
     for directory in (unconfirmed := list_unconfirmed_replacements(cluster_directory)):
         print(
@@ -43,6 +44,12 @@ def run_start_command(
     jobs, run_directory = list_node_jobs(cluster_directory, unconfirmed), cluster_directory / "run"
     if recordings is not None:
         jobs |= list_sensor_jobs(cluster_directory, recordings)
+        if not any(recordings.rglob(f"*{STAMP_SUFFIX}")):
+            print(
+                f"Note: no clip in {recordings} has a stamp file. Clips that are there at a sensor's first "
+                "start train the model, but raise no alarm without one (docs/reference/sensor.md).",
+                file=sys.stderr,
+            )
     try:
         fcntl.flock(os.open(cluster_directory, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError as error:

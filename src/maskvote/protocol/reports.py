@@ -33,9 +33,13 @@ class Stamp(NamedTuple):
 
 # Precedes the journal, whose first boot is 1. It is the start of the first scan, and both ends of an import.
 UNKNOWN_STAMP = Stamp(0, 0)
+# The start of a first scan whose clips are imports. Sensors up to 0.5.0 never send it.
+IMPORT_START = Stamp(0, 1)
 
 
 class BatchSource(IntEnum):
+    """IMPORT_WITH_ALARMS is also the source of the clips whose stamp files state a time."""
+
     STAMPS = 0
     FILE_TIMES = 1
     IMPORT = 2
@@ -71,6 +75,10 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_imported(self) -> bool:
         return self.source >= BatchSource.IMPORT
 
+    @property
+    def raises_alarms(self) -> bool:
+        return self.source != BatchSource.IMPORT and self.start != IMPORT_START
+
 
 class HeldToken(NamedTuple):
     """A time token, and the stamp at which the sensor received it."""
@@ -102,7 +110,7 @@ class Receipt(NamedTuple):
 
 
 def is_suspect(batch: Batch) -> bool:
-    return batch.source != BatchSource.IMPORT and (batch.score_bin > THRESHOLD_BIN or batch.is_uncertain)
+    return batch.raises_alarms and (batch.score_bin > THRESHOLD_BIN or batch.is_uncertain)
 
 
 def discard_excess_outcomes(batch: Batch) -> Batch:

@@ -129,9 +129,7 @@ def run_sensors(bundle_files: Sequence[Path], recordings_directory: Path) -> Non
     async def serve() -> None:
         for config in configs:
             host = create_process_host(SqliteStore(config.state_directory), lambda *_: None)
-            SensorProcess(
-                host, config, enrollment, boot=Boot(read_boot_id()), imports_first_scan=True
-            ).start()
+            SensorProcess(host, config, enrollment, boot=Boot(read_boot_id())).start()
             await asyncio.sleep(0)
         await asyncio.Event().wait()
 

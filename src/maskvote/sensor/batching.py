@@ -1,16 +1,16 @@
 """Groups clips into batches, and summarizes their scores. All arithmetic is on integers."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from itertools import pairwise
 
 import msgspec
 
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import (
+    IMPORT_START,
     MAX_BATCH_CLIP_COUNT,
     SPAN_UNIT_S,
     THRESHOLD_BIN,
-    UNKNOWN_STAMP,
     Batch,
     BatchSource,
     Stamp,
@@ -19,17 +19,20 @@ from maskvote.protocol.reports import (
 # A batch is closed this long after its start, so a night's clips share one.
 OPEN_BATCH_MINUTES = 240
 SPAN_S = 6 * 3600  # the longest span of a batch's file times
-MAX_FILE_DELAY_S = 600  # A file appears after the time in its name.
 
 
 class Arrival(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
-    """A clip appeared between `start` and `end`, and its file declares `time_s`. See Batch."""
+    """A clip appeared between `start` and `end`, and its file declares `time_s`. See Batch.
+
+    The wall clock showed `start_clock_minutes` at `start`. It is 0 in the records of releases up to 0.5.0.
+    """
 
     source: BatchSource
     end: Stamp
     start: Stamp
     time_s: int
     clock_minutes: int = 0
+    start_clock_minutes: int = 0
 
 
 def split_arrivals(arrivals: Sequence[Arrival]) -> list[slice]:
@@ -41,6 +44,7 @@ def split_arrivals(arrivals: Sequence[Arrival]) -> list[slice]:
         if (
             index - starts[-1] == MAX_BATCH_CLIP_COUNT
             or arrival.source != first.source
+            or (arrival.start == IMPORT_START) != (first.start == IMPORT_START)
             or (arrival.end != first.end and not is_batch_open(first, arrival.end))
             or not (first.source == BatchSource.STAMPS or is_in_span)
         ):
@@ -52,7 +56,7 @@ def is_batch_open(first: Arrival, now: Stamp) -> bool:
     """Days may pass between two boots, which only file times would show."""
     if first.source == BatchSource.STAMPS and now.boot != first.start.boot:
         return False
-    return first.start != UNKNOWN_STAMP and 0 <= now.minutes - first.start.minutes < OPEN_BATCH_MINUTES
+    return first.start.boot > 0 and 0 <= now.minutes - first.start.minutes < OPEN_BATCH_MINUTES
 
 
 def build_batch(arrivals: Sequence[Arrival]) -> Batch:
@@ -62,21 +66,6 @@ def build_batch(arrivals: Sequence[Arrival]) -> Batch:
     last_s += (first_s - last_s) % SPAN_UNIT_S
     return Batch(
         first.source, first.start, last.end, len(arrivals), first_s, last_s, clock_minutes=last.clock_minutes
-    )
-
-
-def is_dated_by_file_times(batch: Batch, earlier_batches: Iterable[Batch]) -> bool:
-    """Whether the scanned `batch` has file times between its two scans, by which the cloud then dates it.
-
-    The stamps overstate a sleep that has ended early, so the clock's readings in `earlier_batches` count too.
-    """
-    if batch.source != BatchSource.FILE_TIMES or batch.start == UNKNOWN_STAMP:
-        return False
-    readings = (other.clock_minutes for other in earlier_batches if other.end <= batch.start)
-    start_minutes = max([batch.clock_minutes - (batch.end.minutes - batch.start.minutes), *readings])
-    return (
-        60 * start_minutes - MAX_FILE_DELAY_S <= batch.declared_start_s
-        and batch.declared_end_s <= 60 * batch.clock_minutes + MAX_FILE_DELAY_S
     )
 
 

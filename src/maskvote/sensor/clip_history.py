@@ -16,36 +16,44 @@ from numpy.typing import NDArray
 from maskvote.model.sound_history import HISTORY_LENGTH
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import (
-    MAX_FILE_TIME_S,
+    IMPORT_START,
     NO_SCORE_BIN,
     UNKNOWN_STAMP,
     URGENT_BATCH_COUNT,
     Batch,
     BatchSource,
-    Stamp,
     is_suspect,
 )
 from maskvote.runtime.host import Host
+from maskvote.runtime.logs import logger
 from maskvote.runtime.store import scan_intact_rows
 from maskvote.sensor import batching, rescoring
 from maskvote.sensor.batching import Arrival
+from maskvote.sensor.clip_dates import (
+    KEPT_DATES_WARNING,
+    MAX_FILE_DELAY_S,
+    ScanClocks,
+    can_import,
+    date_import,
+    log_new_records,
+    read_clock_s,
+)
 from maskvote.sensor.clip_records import (
     MAX_WRITE_PAUSE_S,
     ClipRecord,
-    HeldFeatures,
     RecordingId,
     compute_record_key,
+    corrects_date,
     is_same_recording,
     is_stamp_stale,
     list_lookup_keys,
     match_directory_copy,
 )
-from maskvote.sensor.date_corrections import DateChange, select_corrections
 from maskvote.sensor.journal import DAY_MINUTES, Journal
 from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, compute_row_key
 from maskvote.sensor.reporter import Reporter
 from maskvote.sensor.rescoring import ModelReleases
-from maskvote.sensor.stamp_files import compute_capture_age_s, get_import_source, is_capture_stamp, read_stamp
+from maskvote.sensor.stamp_files import is_capture_stamp, parse_import_stamp, read_stamp
 from maskvote.sensor.votes import MAX_VOTE_CLIPS_PER_CLASS
 
 HISTORY_TABLE = "clip_history"
@@ -54,15 +62,18 @@ MAX_VOTED_CLIP_COUNT = 4096
 # Deleted clips are kept while their batch would be scored again, within these counts.
 MIN_KEPT_CLIP_COUNT, MAX_KEPT_CLIP_COUNT = 8 * HISTORY_LENGTH, 32768
 DELETION_GRACE_MINUTES = 14 * DAY_MINUTES  # A missing file may be on a disk that is not mounted.
-MAX_COMPARED_BATCH_COUNT = 64  # earlier batches, whose clock readings bound a scan
 MAX_EARLY_BATCH_COUNT, EARLY_BATCH_WINDOW_MINUTES = 4, 720
+
+
+def _is_clip_unchanged(held: ClipFile, file: ClipFile) -> bool:
+    return held.clip.change_time_ns == file.clip.change_time_ns
 
 
 class ClipHistory:
     """`clips` has one row per recording, listed or deleted, and all other sequences follow its order.
 
     `listed_rows` has the row of each file in the directory, by name.
-    If `import_offset_s` is set, a journal's first scan imports its old clips, less that clock error.
+    `import_offset_s` is that of ScanClocks.
     With `can_power_off`, a stamped clip is reported at once, since only a token of its own boot dates it.
     """
 
@@ -86,16 +97,26 @@ class ClipHistory:
         """Record the result of a scan. It yields only before its first change."""
         if listing is self._listing:
             return
-        listed, new_stamps, held_features = {}, {}, None
+        listed, new_stamps, restamped = {}, {}, {}
+        # Invariant: a recording keeps its first features, which another processor would round differently.
+        held_clips = {record.file.clip.file_hash: record.file.clip for record in self._records.values()}
         for file, value in listing:
-            if (key := compute_record_key(file)) not in self._records:
-                held_features = held_features or HeldFeatures(self._records.values())
-                key = compute_record_key(file := held_features.replace_features(file))
-            listed[key] = file, value
-            if key not in self._records or self._records[key].file != file:
-                new_stamps[key] = read_stamp(self._directory / file.name)
+            clip = held_clips.setdefault(file.clip.file_hash, file.clip)
+            if clip.file_hash and clip.features != file.clip.features:
+                file = replace(file, clip=replace(file.clip, features=clip.features))
+            listed[key := compute_record_key(file)] = file, value
+            if (record := self._records.get(key)) is None or record.file != file:
+                stamp = read_stamp(self._directory / file.name, file.clip.file_hash)
+                is_unchanged = record is not None and _is_clip_unchanged(record.file, file)
+                # A recorder that reuses a name writes the next capture stamp beside the previous clip.
+                if record is not None and is_unchanged and not parse_import_stamp(stamp):
+                    restamped[key] = replace(record, file=file)
+                else:
+                    new_stamps[key] = stamp
             yield
         self._listing = listing
+        for key, record in restamped.items():
+            self._save_record(key, record)
         if new_stamps:
             self._add_records(listed, new_stamps)
         groups = list(self._group_keys().values())
@@ -123,8 +144,6 @@ class ClipHistory:
         is_unused = ~np.isin(self.clips.times_s, self._voted_times_s)
         for row, record in enumerate(records):
             rows_by_batch[self._get_batch_number(record)].append(row)
-            if record.earlier_batch_number is not None and record.journal_id == journal.journal_id:
-                rows_by_batch[record.earlier_batch_number].append(row)
         if (releases := self._releases.add_release(release, model_hash)) != self._releases:
             self._releases = releases
             self._save_releases()
@@ -133,7 +152,6 @@ class ClipHistory:
             labels, has_used_leaks = [], False
             for row in () if journal.has_uniform_label(number) else rows:
                 label = self._get_imported_label(records[row]) or int(self.clips.label_values[row])
-                label *= records[row].earlier_batch_number != number
                 labels.append(label if is_unused[row] else LabelValue.UNKNOWN)
                 has_used_leaks |= label == LabelValue.LEAK and not is_unused[row]
             return batching.score_batch(batch, [scores[row] for row in rows], labels, has_used_leaks)
@@ -208,7 +226,6 @@ class ClipHistory:
                 batch_number=number,
                 offset_s=offset_s,
                 migrated_label=0 if old.journal_id else old.migrated_label,
-                earlier_batch_number=old.earlier_batch_number if old.journal_id == journal_id else None,
             )
             self._save_record(key, record)
 
@@ -221,32 +238,13 @@ class ClipHistory:
             0 if number is None else self._journal.get_label(number, record.offset_s, record.migrated_label)
         )
 
-    def _create_arrival(self, source: BatchSource, end: Stamp, start: Stamp, time_s: int) -> Arrival:
-        clock_s = int(self._host.schedule_clock.get_time_s()) * (source == BatchSource.FILE_TIMES)
-        time_s, clock_s = (min(max(value_s, 0), MAX_FILE_TIME_S) for value_s in (time_s, clock_s))
-        return Arrival(source, end, start, time_s, clock_s // 60)
-
     def _get_arrival(self, record: ClipRecord) -> Arrival:
-        """The stamps of an earlier journal date nothing in this one."""
-        if record.arrival.source == BatchSource.IMPORT_WITH_ALARMS and self._is_counted_by_scan(record):
-            return replace(record.arrival, source=BatchSource.IMPORT)
+        """A live clip of an earlier journal stays live, although its stamps date nothing in this one."""
         if record.journal_id == self._journal.journal_id or record.arrival.source >= BatchSource.IMPORT:
             return record.arrival
-        now = self._journal.get_stamp()
-        return self._create_arrival(BatchSource.FILE_TIMES, now, UNKNOWN_STAMP, record.arrival.time_s)
-
-    def _is_counted_by_scan(self, record: ClipRecord) -> bool:
-        """Whether a scanned batch already counts this imported clip for the alarms, at the same file time."""
-        journal, number = self._journal, record.earlier_batch_number
-        entry = (
-            None if number is None or record.journal_id != journal.journal_id else journal.get_entry(number)
-        )
-        if number is None or entry is None or entry.batch.score_bin == NO_SCORE_BIN:
-            return False
-        batch, stop = entry.batch, number - journal.first_number
-        earlier = (item.batch for item in journal.entries[max(0, stop - MAX_COMPARED_BATCH_COUNT) : stop])
-        is_same_time = batch.declared_start_s <= record.arrival.time_s <= batch.declared_end_s
-        return is_same_time and batching.is_dated_by_file_times(batch, earlier)
+        now, clock_minutes = self._journal.get_stamp(), read_clock_s(self._host) // 60
+        start = IMPORT_START if record.arrival.start == IMPORT_START else UNKNOWN_STAMP
+        return Arrival(BatchSource.FILE_TIMES, now, start, record.arrival.time_s, clock_minutes)
 
     def _is_batch_due(self, first: Arrival, batch: Batch) -> bool:
         """A batch that could start an alarm closes at once, unless many have closed recently."""
@@ -265,7 +263,7 @@ class ClipHistory:
     def _add_records(self, listed: dict[int, ListedClip], new_stamps: dict[int, bytes]) -> None:
         """`new_stamps` has the stamp of each listed file that is new or has changed, by key."""
         records, journal, known = self._records, self._journal, defaultdict[Hashable, list[int]](list)
-        has_imports = any(get_import_source(stamp) is not None for stamp in new_stamps.values())
+        has_imports = any(map(parse_import_stamp, new_stamps.values()))
         copies = self._group_keys() if has_imports else defaultdict[RecordingId, list[int]](list)
         unstamped = {key: listed[key][0] for key, stamp in new_stamps.items() if not stamp}
         copied_keys, replaced_numbers = match_directory_copy(records, unstamped), set[int | None]()
@@ -273,6 +271,7 @@ class ClipHistory:
         def index_record(key: int) -> None:
             for lookup_key in list_lookup_keys(records[key].file, records[key].stamp):
                 known[lookup_key].append(key)
+            known[records[key].file.clip.features].append(key)
 
         def save_record(key: int, record: ClipRecord) -> None:
             self._save_record(key, record)
@@ -281,8 +280,9 @@ class ClipHistory:
 
         for key in records:
             index_record(key)
-        corrected_keys = self._select_corrected_keys(listed, new_stamps, known)
-        now, uptime_s = journal.get_stamp(), self._host.duration_clock.get_time_s()
+        is_first = journal.last_scan == UNKNOWN_STAMP and not records
+        clocks = ScanClocks(self._host, journal, is_first, self.import_offset_s)
+        now, added, kept_date_count = clocks.stamp, list[ClipRecord](), 0
         scan_age_s = 60 * (now.minutes - journal.last_scan.minutes)
         is_scan_recent = now.boot == journal.last_scan.boot and scan_age_s <= MAX_WRITE_PAUSE_S
         # Stamped files come first, so that their unstamped copies take their dates.
@@ -291,6 +291,7 @@ class ClipHistory:
         ):
             file, stamp = listed[key][0], new_stamps[key]
             keys = [key, *(other for item in list_lookup_keys(file, stamp) for other in known[item])]
+            keys += known[file.clip.features] if corrects_date(stamp) else []
             keys = [other for other in keys if other in records]
             is_stale = any(is_stamp_stale(records[other], file, stamp) for other in keys)
             matches = (
@@ -303,23 +304,28 @@ class ClipHistory:
             if original_key is None or original_key not in records:
                 if key in records:  # Only the stamp tells the two recordings apart.
                     save_record(compute_row_key(f"{key}/{records[key].stamp.hex()}"), records[key])
-                arrival = self._date_clip(file, b"" if is_stale else stamp, now, uptime_s)
-                save_record(key, ClipRecord(file, arrival, stamp, journal.journal_id))
+                arrival = clocks.date_clip(file, b"" if is_stale else stamp)
+                added.append(ClipRecord(file, arrival, stamp, journal.journal_id))
+                save_record(key, added[-1])
                 continue
             original = records[original_key]
             if original.file.clip.features != file.clip.features:  # `file` completes it.
                 self._save_record(original_key, None)
                 original = replace(original, needs_rescoring=self._get_batch_number(original) is not None)
-            imported = None if is_stale else self._import_record(original, file, stamp, key in corrected_keys)
+            imported = None if is_stale else self._import_record(original, file, stamp)
+            if parse_import_stamp(stamp) and parse_import_stamp(original.stamp) and not corrects_date(stamp):
+                kept_date_count += abs(file.time_s - original.arrival.time_s) > MAX_FILE_DELAY_S
             if imported is not None:
-                if original.arrival.source >= BatchSource.IMPORT:
-                    replaced_numbers.add(self._get_batch_number(original))
+                replaced_numbers.add(self._get_batch_number(original))
                 for other in copies.pop(original.recording_id):
                     if other in records and records[other].recording_id == original.recording_id:
                         save_record(other, replace(imported, file=records[other].file))
             save_record(key, imported or replace(original, file=file))
         self._withdraw_batches({number for number in replaced_numbers if number is not None})
         journal.save_counter()  # After a power cut, no later stamp precedes those of these records.
+        log_new_records(added, read_clock_s(self._host))
+        if kept_date_count:
+            logger.warning(KEPT_DATES_WARNING, kept_date_count)
 
     def _withdraw_batches(self, numbers: set[int]) -> None:
         """A batch cannot lose single clips, so it loses its scores, and its other clips get new batches."""
@@ -331,54 +337,25 @@ class ClipHistory:
             if self._get_batch_number(record) in numbers:
                 self._save_record(key, replace(record, batch_number=None, needs_rescoring=False))
 
-    def _select_corrected_keys(
-        self, listed: dict[int, ListedClip], new_stamps: dict[int, bytes], known: dict[Hashable, list[int]]
-    ) -> set[int]:
-        """Return the keys of the imported files that correct the date of a known import."""
-        changes = []
-        for key, stamp in new_stamps.items():
-            if get_import_source(stamp) is None:
-                continue
-            file = listed[key][0]
-            originals = (
-                self._records[other]
-                for lookup_key in list_lookup_keys(file, stamp)
-                for other in known.get(lookup_key, ())
-                if is_same_recording(self._records[other], file, stamp, other in listed, False)
-            )
-            original = next(originals, None)
-            if original is not None and original.arrival.source >= BatchSource.IMPORT:
-                changes.append(DateChange(key, original.arrival.time_s, file.time_s))
-        return {correction.key for correction in select_corrections(changes)}
+    def _import_record(self, original: ClipRecord, file: ClipFile, stamp: bytes) -> ClipRecord | None:
+        """Return the new record of a known clip, if `stamp` imports it or changes its import.
 
-    def _import_record(
-        self, original: ClipRecord, file: ClipFile, stamp: bytes, is_date_corrected: bool
-    ) -> ClipRecord | None:
-        """Return the record of a known clip that `stamp` imports. A clip that a stamp has dated stays so."""
-        source, journal_id = get_import_source(stamp), self._journal.journal_id
-        is_current = original.journal_id == journal_id
-        is_stamped = is_current and original.arrival.source == BatchSource.STAMPS
-        is_recorded = original.arrival.source < BatchSource.IMPORT
-        is_repeated = source == original.arrival.source or stamp == original.stamp
-        if source is None or is_stamped or (is_repeated and not is_date_corrected):
+        Invariant: once a command has imported a clip, only a correction changes its time.
+        """
+        if (
+            (imported := parse_import_stamp(stamp)) is None
+            or stamp == original.stamp
+            or not can_import(original)
+        ):
             return None
-        number = original.batch_number if is_recorded else original.earlier_batch_number
-        earlier_number = number if is_current else None
-        arrival = self._create_arrival(source, UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
-        return ClipRecord(file, arrival, stamp, journal_id, earlier_batch_number=earlier_number)
-
-    def _date_clip(self, file: ClipFile, stamp: bytes, now: Stamp, uptime_s: float) -> Arrival:
-        journal = self._journal
-        if (source := get_import_source(stamp)) is not None:
-            return self._create_arrival(source, UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
-        age_s = compute_capture_age_s(stamp, uptime_s)
-        if age_s is not None and (capture := journal.get_stamp(age_s)).minutes >= 0:
-            return self._create_arrival(BatchSource.STAMPS, capture, capture, file.time_s)
-        is_recent = 0 <= self._host.schedule_clock.get_time_s() - file.time_s < 60 * DAY_MINUTES
-        if journal.last_scan == UNKNOWN_STAMP and self.import_offset_s is not None and not is_recent:
-            time_s = file.time_s - self.import_offset_s
-            return self._create_arrival(BatchSource.IMPORT_WITH_ALARMS, UNKNOWN_STAMP, UNKNOWN_STAMP, time_s)
-        return self._create_arrival(BatchSource.FILE_TIMES, now, journal.last_scan, file.time_s)
+        arrival = date_import(file, imported)
+        if imported.corrected_time_s is None and parse_import_stamp(original.stamp):
+            arrival = replace(arrival, time_s=original.arrival.time_s)
+        return (
+            None
+            if arrival == original.arrival
+            else ClipRecord(file, arrival, stamp, self._journal.journal_id)
+        )
 
     def _group_keys(self) -> defaultdict[RecordingId, list[int]]:
         groups = defaultdict[RecordingId, list[int]](list)
@@ -399,10 +376,7 @@ class ClipHistory:
                     minutes = now_minutes if is_deleted else None
                     self._save_record(key, replace(self._records[key], deleted_minutes=minutes))
             if is_deleted and (number := self._get_batch_number(record)) is not None:
-                is_recorded = (
-                    record.arrival.source < BatchSource.IMPORT or record.earlier_batch_number is not None
-                )
-                deleted.append(((is_recorded, number), keys))
+                deleted.append(((record.arrival.source < BatchSource.IMPORT, number), keys))
         first_number = rescoring.find_first_rescored_number(self._journal)
         label_counts = Counter[int]()
         for count, ((_, number), keys) in enumerate(sorted(deleted, reverse=True)):
@@ -427,7 +401,8 @@ class ClipHistory:
             if keys := [key for key in group if key in records]:
                 keys = sorted(keys, key=get_order) if len(keys) > 1 else keys
                 file, arrival = records[keys[0]].file, records[keys[0]].arrival
-                if arrival.source < BatchSource.IMPORT and arrival.time_s != file.time_s:
+                is_migrated = arrival.source == BatchSource.IMPORT_WITH_ALARMS and not records[keys[0]].stamp
+                if arrival.time_s != file.time_s and not is_migrated:
                     file = replace(file, time_s=arrival.time_s)  # A copy may have a later file time.
                 rows.append((file, keys))
         rows.sort(key=lambda row: (row[0].time_s, row[0].encoded_name))

@@ -1,4 +1,4 @@
-"""`maskvote sensor import`: adds old clips, which the cloud dates by their files instead of their arrival."""
+"""`maskvote sensor import`: adds old clips, which are dated by their files and raise no alarm."""
 
 import filecmp
 import os
@@ -12,48 +12,87 @@ from pathlib import Path
 from maskvote.atomic_files import sync_path, write_file
 from maskvote.errors import InputError
 from maskvote.protocol.reports import BatchSource
+from maskvote.runtime.logs import logger
+from maskvote.sensor.clip_dates import KEPT_DATES_WARNING, MAX_FILE_DELAY_S
 from maskvote.sensor.clip_files import CLIP_SUFFIXES, get_clip_time_s, iterate_clip_files, list_clip_times_s
-from maskvote.sensor.date_corrections import DateChange, select_corrections
-from maskvote.sensor.stamp_files import STAMP_SUFFIX, build_import_stamp, is_stamp_of_this_boot, read_stamp
+from maskvote.sensor.stamp_files import (
+    STAMP_SUFFIX,
+    ImportStamp,
+    compute_file_hash,
+    is_stamp_of_this_boot,
+    parse_capture_time_s,
+    parse_import_stamp,
+    read_stamp,
+)
 
 IMPORT_DIRECTORY_NAME = "imported"
 
 
-def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarms: bool) -> int:
+def import_clips(
+    paths: Sequence[Path],
+    recordings_directory: Path,
+    raises_alarms: bool = False,
+    corrects_dates: bool = False,
+) -> int:
     """Return the number of clips in `paths`. Those outside `recordings_directory` are copied into it.
 
-    A clip that a recorder has stamped in this boot keeps that stamp, which dates it better.
+    A clip in that directory keeps a stamp that still dates it. With `corrects_dates`, the file times replace
+    those of all imported clips that have the same audio.
     """
     source = BatchSource.IMPORT_WITH_ALARMS if raises_alarms else BatchSource.IMPORT
     clips, root = [clip for path in paths for clip in _list_clips(path)], recordings_directory.resolve()
-    repeated, base = [], next(filter(os.path.exists, (root, *root.parents)))
-    base_status = base.stat()
+    kept_date_count, base = 0, next(filter(os.path.exists, (root, *root.parents)))
+    base_status, path = base.stat(), root
     try:
+        corrections = _list_corrections(clips) if corrects_dates else {}
+        held = iterate_clip_files(root, lambda *_: None) if corrects_dates else ()
+        for path in [root / name for _, name in held]:
+            if path.is_file() and (file_hash := compute_file_hash(path)) in corrections:
+                _write_stamp(path, ImportStamp(source, file_hash, corrections[file_hash]), base_status)
         for path, name in clips:
-            is_inside = path.parent.resolve().is_relative_to(root)
+            is_inside, file_hash = path.parent.resolve().is_relative_to(root), compute_file_hash(path)
             target = path if is_inside else _select_target(path, root, name)
-            if is_inside and is_stamp_of_this_boot(read_stamp(path)):
-                continue
             target.parent.mkdir(parents=True, exist_ok=True)
-            write_file(stamp_path := Path(f"{target}{STAMP_SUFFIX}"), build_import_stamp(path, source))
-            # The sensor must never see the clip with an unreadable stamp, which would date it as a new one.
-            _grant_read_access(stamp_path, base_status)
+            _write_stamp(target, ImportStamp(source, file_hash, corrections.get(file_hash)), base_status)
             for copied in () if is_inside else (target, *target.parents):
                 if base in copied.parents and copied.exists() and copied.resolve() == copied:
                     _grant_read_access(copied, base_status)
-            if target.exists():  # A new change time makes the sensor read the stamp of a clip that it knows.
-                os.utime(target, ns=(target.stat().st_atime_ns, target.stat().st_mtime_ns))
-                held_s, new_s = (get_clip_time_s(name, int(item.stat().st_mtime)) for item in (target, path))
-                repeated.append(DateChange(target, held_s, new_s))
-            else:
+            if not target.exists():
                 _grant_read_access(copy := Path(shutil.copy2(path, f"{target}.part")), base_status)
                 sync_path(copy)
                 sync_path(copy.rename(target).parent)
-        for correction in select_corrections(repeated):
-            os.utime(correction.key, (correction.new_s, correction.new_s))
+            kept_date_count += abs(_read_time_s(target, name) - _read_time_s(path, name)) > MAX_FILE_DELAY_S
     except OSError as error:
         raise InputError(f"cannot import {path} into {root}: {error.strerror}") from error
+    if kept_date_count and not corrects_dates:
+        logger.warning(KEPT_DATES_WARNING, kept_date_count)
     return len(clips)
+
+
+def _read_time_s(path: Path, name: str) -> int:
+    return get_clip_time_s(name, int(path.stat().st_mtime))
+
+
+def _list_corrections(clips: list[tuple[Path, str]]) -> dict[bytes, int]:
+    """Return each clip's file time, by its hash."""
+    corrections = dict[bytes, int]()
+    for path, name in clips:
+        time_s = _read_time_s(path, name)
+        if corrections.setdefault(compute_file_hash(path), time_s) != time_s:
+            raise InputError(f"--correct-dates: {path} has another clip's audio, but not its time; omit one")
+    return corrections
+
+
+def _write_stamp(clip_path: Path, stamp: ImportStamp, directory_status: os.stat_result) -> None:
+    """Keep a valid capture stamp and an earlier correction. The sensor notices the file's change time."""
+    held = read_stamp(clip_path, stamp.file_hash) if clip_path.exists() else b""
+    if is_stamp_of_this_boot(held) or parse_capture_time_s(held) is not None:
+        return
+    if stamp.corrected_time_s is None and (earlier := parse_import_stamp(held)):
+        stamp = stamp._replace(corrected_time_s=earlier.corrected_time_s)
+    write_file(path := Path(f"{clip_path}{STAMP_SUFFIX}"), stamp.encode())
+    # The sensor must never see a new copy with an unreadable stamp, which would date it as a live clip.
+    _grant_read_access(path, directory_status)
 
 
 def _grant_read_access(path: Path, directory_status: os.stat_result) -> None:

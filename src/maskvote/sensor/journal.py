@@ -53,6 +53,7 @@ class _JournalRow(msgspec.Struct, array_like=True, gc=False):
     last_scan: Stamp = UNKNOWN_STAMP
     kernel_id: bytes = b""
     wall_offset_s: int | None = None  # of the wall clock from that clock
+    last_scan_clock_minutes: int = 0
 
 
 class _LabelRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -102,6 +103,11 @@ class Journal:
         """The start of the last complete scan. Any clip that it did not find is later."""
         return self._row.last_scan
 
+    @property
+    def last_scan_clock_minutes(self) -> int:
+        """The wall clock's Unix minute at `last_scan`, or 0 if it is unknown."""
+        return self._row.last_scan_clock_minutes
+
     def reset_journal(self) -> None:
         """Start an empty journal with a new ID."""
         host, first_key = self._store.host, _get_key(self._store, 0)
@@ -146,6 +152,8 @@ class Journal:
 
     def record_scan(self, start: Stamp) -> None:
         if start != self._row.last_scan:
+            clock_minutes = int(self._store.host.schedule_clock.get_time_s()) // 60
+            self._row.last_scan_clock_minutes = clock_minutes - (self.get_stamp().minutes - start.minutes)
             self._row.last_scan = start
             self.save_counter()
 

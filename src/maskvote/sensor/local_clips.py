@@ -10,11 +10,13 @@ import os
 import time
 import zlib
 from collections.abc import Generator, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.atomic_files import write_file
@@ -33,12 +35,14 @@ from maskvote.runtime.logs import logger
 from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.store import Store, scan_intact_rows
 from maskvote.sensor.clip_files import get_clip_time_s, iterate_clip_files
+from maskvote.sensor.stamp_files import STAMP_SUFFIX, compute_file_hash
 
 LABELS_FILE_NAME = "labels.csv"
 CLIP_TABLE, LOCAL_LABEL_TABLE = "clips", "local_labels"
 SCORING_BATCH_SIZE = 256
 TAIL_SIZE_BYTES = 4096
 RETRY_INTERVAL_S = 3600.0  # for an unchanged file that could not be read
+MAX_FEATURE_ROUNDING_ERROR = 1e-4  # 50 times the largest difference that was measured between two machines
 
 FileStamp = tuple[int, int, int]
 
@@ -52,19 +56,21 @@ class _CachedClip(msgspec.Struct, frozen=True, array_like=True, gc=False):
     change_time_ns: int = 0  # A recorder whose clock has stepped back can repeat the name, time and size.
     tail_checksum: int | None = None  # of the file's last bytes
     extended_size_bytes: int = 0  # It still has the last bytes that it had at this earlier size.
+    file_hash: bytes = b""  # Releases up to 0.5.0 stored none.
 
 
 class ClipFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     encoded_name: bytes  # A file's name need not be UTF-8.
     time_s: int
     clip: _CachedClip
+    stamp_change_time_ns: int = 0  # of its stamp file, if it has one
 
     @property
     def name(self) -> str:
         return os.fsdecode(self.encoded_name)
 
     @property
-    def stamp(self) -> tuple[int, int]:
+    def time_and_size(self) -> tuple[int, int]:
         return self.clip.modification_time_ns, self.clip.size_bytes
 
 
@@ -120,6 +126,19 @@ def _compute_tail_checksum(path: str, size_bytes: int) -> int | None:
         return None
 
 
+def _read_file_hash(path: str) -> bytes:
+    """Return nothing for a file that cannot be read. Opening a pipe would block."""
+    with suppress(OSError):
+        if Path(path).is_file():
+            return compute_file_hash(Path(path))
+    return b""
+
+
+def _differ_only_by_rounding(first: bytes, second: bytes) -> bool:
+    arrays = np.frombuffer(first, "<f4"), np.frombuffer(second, "<f4")
+    return len(first) == len(second) and np.allclose(*arrays, rtol=0, atol=MAX_FEATURE_ROUNDING_ERROR)
+
+
 class LocalClips:
     """An unattended sensor must not stop for a bad file, so each one is logged once and skipped."""
 
@@ -134,7 +153,7 @@ class LocalClips:
             self._labels = msgspec.msgpack.decode(value, type=list[tuple[bytes, LabelValue]])
         self._labels_stamp: FileStamp | None = None
         self._failures: dict[str, tuple[object, float]] = {}  # by path: its state, and when to retry
-        self._scanned: list[tuple[str, LabelValue, _CachedClip]] = []
+        self._scanned: list[tuple[str, LabelValue, _CachedClip, int]] = []
         self.listing: list[ListedClip] = []
 
     def scan_directory(self) -> Iterator[None]:
@@ -153,25 +172,19 @@ class LocalClips:
         scanned, keys = [], set()
         for path, name in names.items():
             if (clip := self._load_clip(path, key := compute_row_key(name))) is not None:
-                scanned.append((name, labels.get(path, LabelValue.UNKNOWN), clip))
+                *_, stamp_ns = get_file_stamp(f"{root}/{name}{STAMP_SUFFIX}") or [0]
+                scanned.append((name, labels.get(path, LabelValue.UNKNOWN), clip, stamp_ns))
                 keys.add(key)
             yield
         for key in self._cache.keys() - keys:
             self.discard_cached_clip(key)
         if scanned != self._scanned:
-            listing = [
-                (
-                    ClipFile(
-                        os.fsencode(name), get_clip_time_s(name, clip.modification_time_ns // 10**9), clip
-                    ),
-                    value,
-                )
-                for name, value, clip in scanned
-            ]
-            self._scanned, self.listing = (
-                scanned,
-                sorted(listing, key=lambda row: (row[0].time_s, row[0].name)),
-            )
+            listing = []
+            for name, value, clip, stamp_ns in scanned:
+                time_s = get_clip_time_s(name, clip.modification_time_ns // 10**9)
+                listing.append((ClipFile(os.fsencode(name), time_s, clip, stamp_ns), value))
+            self._scanned = scanned
+            self.listing = sorted(listing, key=lambda row: (row[0].time_s, row[0].name))
 
     def save_labels(self) -> None:
         self._store.put(LOCAL_LABEL_TABLE, 0, msgspec.msgpack.encode(self._labels))
@@ -182,14 +195,13 @@ class LocalClips:
 
     def _load_clip(self, path: str, key: int) -> _CachedClip | None:
         stamp, clip = get_file_stamp(path), self._cache.get(key)
-        if (
-            clip is not None
-            and stamp is not None
-            and (clip.modification_time_ns, clip.size_bytes, clip.change_time_ns) == stamp
-        ):
+        if clip is not None and (clip.modification_time_ns, clip.size_bytes, clip.change_time_ns) == stamp:
+            if not clip.file_hash and (file_hash := _read_file_hash(path)):
+                return self._save_clip(key, replace(clip, file_hash=file_hash))
             return clip
         if self._has_failed(path, stamp):
             return None
+        file_hash = _read_file_hash(path)  # If the file grows now, the next scan finds another hash.
         try:
             analysis = analyze_file(Path(path), self._feature_version)
         except InputError as error:
@@ -204,14 +216,22 @@ class LocalClips:
             extended_size_bytes = clip.size_bytes * (
                 _compute_tail_checksum(path, clip.size_bytes) == clip.tail_checksum
             )
-        clip = self._cache[key] = _CachedClip(
+        features = analysis.features.astype("<f4").tobytes()
+        if clip is not None and not clip.file_hash and _differ_only_by_rounding(clip.features, features):
+            features = clip.features
+        clip = _CachedClip(
             *stamp[:2],
-            analysis.features.astype("<f4").tobytes(),
+            features,
             *shares,
             stamp[2],
             _compute_tail_checksum(path, stamp[1]),
             extended_size_bytes,
+            file_hash,
         )
+        return self._save_clip(key, clip)
+
+    def _save_clip(self, key: int, clip: _CachedClip) -> _CachedClip:
+        self._cache[key] = clip
         self._store.put(CLIP_TABLE, key, msgspec.msgpack.encode(clip))
         return clip
 

@@ -54,7 +54,6 @@ class SensorProcess:
     """`on_idle` gets the time to the next wake whenever neither a wake nor a scan is in progress.
 
     The device may then power off for that time.
-    With `imports_first_scan`, a new journal imports the clips on disk, and they may raise alarms.
     """
 
     def __init__(
@@ -64,7 +63,6 @@ class SensorProcess:
         enrollment: Enrollment,
         on_idle: Callable[[float], None] | None = None,
         boot: Boot | None = None,
-        imports_first_scan: bool = False,
     ) -> None:
         self._host, self._config, self._settings = host, config, enrollment.parameters.settings
         self._votes = VoteComputer(enrollment)
@@ -103,8 +101,7 @@ class SensorProcess:
             host, agent.journal, agent.reporter, config.recordings_directory, feature_version
         )
         self._history.can_power_off = agent.clock.can_power_off
-        offset_s = agent.store.load_row(IMPORT_OFFSET_TABLE, int)
-        self._history.import_offset_s = 0 if offset_s is None and imports_first_scan else offset_s
+        self._history.import_offset_s = agent.store.load_row(IMPORT_OFFSET_TABLE, int)
         self._scored: tuple[Release, ClipSet, Assessment] | None = None
         self._batch_scores: list[tuple[int, bool]] = []
         self._scan: Iterator[None] | None = None

@@ -82,9 +82,7 @@ class Reporter:
 
     def count_suspect_batches(self) -> int:
         """Count those that may be in one run of nights with the latest batch."""
-        relevant = (
-            item for item in reversed(self._journal.entries) if item.batch.source != BatchSource.IMPORT
-        )
+        relevant = (item for item in reversed(self._journal.entries) if item.batch.raises_alarms)
         entries = list(islice(relevant, reports.MAX_REPORT_BATCH_COUNT))
         return sum(
             is_suspect(entry.batch)

@@ -13,6 +13,7 @@ from maskvote.provisioning.site_files import SITE_COLUMNS
 from maskvote.recordings.manifests import LABEL_NAMES
 from maskvote.recordings.tables import write_table
 from maskvote.sensor.local_clips import LABELS_FILE_NAME
+from maskvote.sensor.stamp_files import STAMP_SUFFIX
 from maskvote.simulation.fleet_data import (
     FleetSource,
     Split,
@@ -33,7 +34,7 @@ MATERIALS = ("cast iron", "ductile iron", "PE", "PVC")
 def write_example(directory: Path, seed: int, sensor_count: int, district_count: int) -> None:
     """Write fleet.csv, trusted/labels.csv, recordings/SENSOR/labels.csv, their clips, and tampered.csv.
 
-    Each sensor also has an unlabelled clip of each recent night. orders.csv has those nights' true labels.
+    Each sensor also has a stamped, unlabelled clip of each recent night. orders.csv has their true labels.
 
     The sensors in tampered.csv collude: each holds the clips of one sensor, with every label inverted. That
     sensor has the most of its rarer label, since a sensor with one label gives too faint an outlier.
@@ -98,9 +99,9 @@ def _write_recent_nights(
     for night, waveform in zip(
         times, create_site(source, sensor_index).generate_clips(rng, labels), strict=True
     ):
-        soundfile.write(
-            directory / time.strftime("%Y%m%dT%H0000Z.wav", night), waveform, source.sample_rate_hz, "FLOAT"
-        )
+        path = directory / time.strftime("%Y%m%dT%H0000Z.wav", night)
+        soundfile.write(path, waveform, source.sample_rate_hz, "FLOAT")
+        Path(f"{path}{STAMP_SUFFIX}").write_text(time.strftime("%Y-%m-%dT%H:00:00Z\n", night))
     return (
         time.strftime("%Y-%m-%d %H:00Z", times[0]),
         time.strftime("%Y-%m-%d %H:30Z", times[-1]),
