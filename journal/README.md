@@ -57,6 +57,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [How many rounds and votes a large fleet needs](round-counts.md)
 - [Invitations follow rounds, and bound a sensor's votes](cohorts.md)
 - [A schedule waits only for its own cohort](early-start.md)
+- [One rule decides when a round waits](one-wait-rule.md)
 - [The first schedule's wait](first-contact.md)
 - [A shared channel in front of real gateways](shared-channel.md)
 - [The gateways' duty cycle](duty-cycle.md)

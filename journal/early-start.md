@@ -1,5 +1,7 @@
 # A schedule waits only for its own cohort
 
+[One wait rule](one-wait-rule.md) and the wake-up signal have replaced this design.
+
 ## Problem
 
 After `retrain`, the first round lasted one longest sleep, so that every sensor had a wake from the new plan. For 1,000,000 sensors that is 12 h, before

@@ -23,6 +23,7 @@ def list_planned_waits_s(record):
 
     They sleep by the previous plan: at most its longest sleep, or two periods while it invites every sensor.
     A command that adds rounds may wait if the schedule was to end within that sleep (cohorts.md).
+    So may a restore from disk loss, unless every sensor is invited.
     If a command ends such a round, the next one waits again (cohorts.md).
     """
     waits_s, wait_s, is_idle, remaining_count = [], 0.0, False, record.round_count
@@ -37,7 +38,12 @@ def list_planned_waits_s(record):
         is_near_end = remaining_count * period_s <= record.get_longest_sleep_s(period_s)
         next_count = state.round_count - entry.version.publication.step
         adds_rounds = next_count > remaining_count - (entry.round is not None)
-        if starts_schedule or (adds_rounds and is_near_end) or (is_faster and cohort_size < sensor_count):
+        is_restore = entry.command is not None and "restored_version" in entry.command.arguments
+        if (
+            starts_schedule
+            or (adds_rounds and is_near_end)
+            or ((is_faster or is_restore) and cohort_size < sensor_count)
+        ):
             wait_s = max(wait_s, record.get_longest_sleep_s(period_s))
         elif is_faster:
             wait_s = max(wait_s, MAX_INVITED_SLEEP_PERIODS * period_s)

@@ -34,14 +34,17 @@ class Cluster(SimulatedCluster):
     def state(self):
         return self.leader.state
 
-    def run_command(self, command, is_immediate=False, operator=FIRST_OPERATOR):
+    def run_command(self, command, is_immediate=False, operator=FIRST_OPERATOR, precedes_contacts=False):
         """Return the entry's index, or raise the leader's refusal."""
         self._command_count += 1
         leader, results = self.leader, []
         request = CommandRequest(f"test-command-{self._command_count}", command, "", is_immediate)
         now_s = leader.host.schedule_clock.get_time_s()
         build = partial(build_command_change, anchor=ANCHOR, operator=operator, request=request, now_s=now_s)
-        leader.submit_change(partial(build, cluster_time_s=leader.reports.clock.get_time_s()), results.append)
+        leader.submit_change(
+            partial(build, evidence=leader.get_wake_evidence(precedes_contacts)),
+            results.append,
+        )
         return self._wait_for_result(results)
 
     def restore_after_disk_loss(self, backup, operator=FIRST_OPERATOR, lost_gateways=()):

@@ -3,7 +3,6 @@
 from maskvote.cloud.state import commands
 from maskvote.protocol.report_backhaul import DigestReceipt
 from maskvote.runtime.background import MAX_SUSPENSION_S
-from maskvote.training.plan import Planner
 from tests.cloud.cluster_harness import Cluster
 
 
@@ -61,19 +60,3 @@ def test_deferred_message_does_not_enter_the_next_session(monkeypatch):
     cluster.scheduler.run_for(0.05)
     assert DigestReceipt("new") in delivered
     assert DigestReceipt("old") not in delivered
-
-
-def test_last_round_plans_the_next_cohort_before_its_deadline(monkeypatch):
-    cluster, suspensions = Cluster(round_period_s=10.0), []
-    cluster.run_command(commands.Configure(rounds=6))
-    assert cluster.scheduler.run_for(100, lambda: cluster.state.version.publication.step == 4)
-    allocate_shares = Planner._allocate_shares
-
-    def record_allocation(*arguments):
-        suspensions.append(any(list_suspensions(cluster)))
-        return allocate_shares(*arguments)
-
-    monkeypatch.setattr(Planner, "_allocate_shares", record_allocation)
-    assert cluster.scheduler.run_for(100, lambda: not cluster.state.version.is_training)
-    assert suspensions
-    assert not any(suspensions)

@@ -14,7 +14,7 @@ def test_deadline_after_a_schedule_is_at_most_a_period_away(is_leader_replaced, 
     monkeypatch.setattr(releaser, "compute_release", ScriptedGate())
     cluster = Cluster(round_period_s=PERIOD_S, round_count=1)
     end_training(cluster)
-    assert cluster.state.open_round.wait_s > PERIOD_S
+    assert cluster.state.open_round.earlier_sleep_s > PERIOD_S
     if is_leader_replaced:
         cluster.find_leader().kill()
     cluster.scheduler.run_for(5)

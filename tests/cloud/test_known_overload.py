@@ -12,8 +12,8 @@ from maskvote.cloud.commands.apply import RepeatedCommandError, build_command_ch
 from maskvote.cloud.field import update_scheduler
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.state import command_index, commands, part_chunks
-from maskvote.cloud.state.cluster_state import was_round_resumed
 from maskvote.cloud.state.operators import ROOT_OPERATOR
+from maskvote.cloud.state.waits import was_round_resumed
 from maskvote.consensus import reader
 from maskvote.protocol.entries import (
     CommandRecord,

@@ -7,19 +7,71 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from maskvote.aggregation.round_state import RoundDiagnostics
+from maskvote.cloud.state.cluster_state import OpenRound
+from maskvote.cloud.state.cohort_parts import PLAN_PART, StoredPlan
 from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, upgrade_parts
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART
 from maskvote.errors import InputError
+from maskvote.model.phases import build_phases
 from maskvote.protocol.bitmaps import encode_bitmap
 from maskvote.protocol.entries import RECORD_FORMAT, EntryRecord, RoundRecord, decode_record, encode_record
 from maskvote.protocol.level_diffs import decode_level_diff, encode_level_diff
-from maskvote.simulation.deterministic.deployment import create_deployment
+from maskvote.simulation.deterministic.deployment import ROUND_COUNT, create_deployment
 
 
 def test_genesis_has_exactly_the_versioned_parts():
     parts = msgspec.msgpack.decode(create_deployment(3, (0, 1, 2), 2.0).genesis)["parts"]
     assert parts.keys() == {FORMATS_PART, REPORT_KEYS_PART, *PART_FORMATS}  # That name has its format.
     assert upgrade_parts(parts, lambda: iter(())) is parts
+
+
+def upgrade_released_parts(version_fields, **released):
+    """Return the upgrade of a state with review rounds from step 3, and `released` parts of 0.5.0."""
+    decode, encode = msgspec.msgpack.decode, msgspec.msgpack.encode
+    parts = decode(create_deployment(3, (0, 1, 2), 2.0, 3).genesis)["parts"]
+    version = decode(parts["version"])
+    version["is_training"], version["publication"]["step"] = (
+        version_fields["is_training"],
+        version_fields["step"],
+    )
+    released = {PLAN_PART: {"plan": create_plan_fields(1), "inputs_digest": bytes(32)}} | released
+    released |= {"version": version, FORMATS_PART: PART_FORMATS | {PLAN_PART: 1, "open_round": 2}}
+    return upgrade_parts(parts | {name: encode(part) for name, part in released.items()}, lambda: iter(()))
+
+
+def create_plan_fields(key):
+    return {"key": key, "cells": b"cells", "poll_interval_s": 88.0, "extension_step": 1}
+
+
+@pytest.mark.parametrize(("step", "keys"), [(2, [1, 2]), (3, [1]), (ROUND_COUNT, [1])])
+def test_announced_plans_become_the_remaining_phases(step, keys):
+    plan, review_plan = create_plan_fields(1), create_plan_fields(2) if step < 3 else None
+    stored = {"plan": plan, "inputs_digest": bytes(32), "review_plan": review_plan, "review_step": 3}
+    parts = upgrade_released_parts(
+        {"is_training": step < ROUND_COUNT, "step": step}, cohort_plan=stored, open_round={"wait_s": 0.0}
+    )
+    phases = msgspec.msgpack.decode(parts[PLAN_PART], type=StoredPlan).phases
+    assert [planned.phase for planned in phases] == list(
+        build_phases(ROUND_COUNT, ROUND_COUNT - 3)[-len(keys) :]
+    )
+    assert [msgspec.structs.asdict(planned.plan) for planned in phases] == list(map(create_plan_fields, keys))
+
+
+@pytest.mark.parametrize(
+    ("is_training", "expected"),
+    [
+        (False, OpenRound(earlier_sleep_s=96.0)),
+        (True, OpenRound(True, 96.0, moved_share=0.1, unwoken_s=5.0, earlier_sleep_s=50.0)),
+    ],
+)
+def test_open_round_keeps_its_wait_and_the_earlier_sleeps(is_training, expected):
+    fields = {"is_waking": True, "wait_s": 96.0, "missed_share": 0.1, "key_index": 7}
+    fields |= {"unwoken_s": 5.0, "earlier_sleep_s": 50.0}
+    parts = upgrade_released_parts(
+        {"is_training": is_training, "step": 0}, open_round=fields, next_cohort=None
+    )
+    assert msgspec.msgpack.decode(parts["open_round"], type=OpenRound) == expected
+    assert "next_cohort" not in parts
 
 
 @pytest.mark.parametrize("name", ["fleet", "unknown"])

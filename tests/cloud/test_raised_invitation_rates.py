@@ -43,7 +43,6 @@ def create_cluster_with_cohort():
 
 def test_small_changes_do_not_extend_a_round_and_expire():
     cluster = create_cluster_with_cohort()
-    unchanged_part = cluster.leader.log.get_part("open_round")
     for command in (
         commands.RevokeSensors(SENSOR_NAMES[:2]),
         commands.ImportLabels(SENSOR_NAMES[2:3], commands.LabelRanges([0], [9], [1])),
@@ -51,12 +50,9 @@ def test_small_changes_do_not_extend_a_round_and_expire():
         cluster.run_command(command)
         commit_rounds(cluster, 1)
         assert cluster.state.fleet == cluster.state.next_fleet and not cluster.state.open_round.is_waking
-    assert cluster.state.open_round.missed_share > 0
-    assert cluster.scheduler.run_for(
-        cluster.state.cohort.plan.max_sleep_s,
-        lambda: cluster.clouds[0].node.log.get_part("open_round") == unchanged_part,
-    )
-    assert b"missed_share" not in unchanged_part
+    assert cluster.state.open_round.moved_share > 0
+    state = cluster.state
+    assert cluster.scheduler.run_for(state.cohort.plan.max_sleep_s, lambda: not state.open_round.moved_share)
 
 
 def test_small_changes_in_consecutive_rounds_accumulate():
@@ -67,7 +63,7 @@ def test_small_changes_in_consecutive_rounds_accumulate():
         if cluster.state.open_round.is_waking:
             break
     assert start_index > 0 and cluster.state.open_round.is_waking
-    assert not cluster.state.open_round.missed_share
+    assert not cluster.state.open_round.moved_share
 
 
 @pytest.mark.parametrize("has_cohort", [True, False])

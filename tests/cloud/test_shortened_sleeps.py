@@ -4,11 +4,11 @@ import pytest
 
 from maskvote.cloud.state import commands
 from tests.cloud.cluster_harness import Cluster
-from tests.cloud.test_early_start import (
+from tests.cloud.test_waits import (
     COHORT_SIZE,
     SENSOR_COUNT,
     SENSOR_NAMES,
-    assert_early_schedule,
+    assert_complete_schedule,
     create_idle_cluster,
     finish_schedule,
 )
@@ -48,21 +48,11 @@ def test_retrain_waits_for_the_sleeps_from_before_a_shorter_interval(intervals_s
         assert int.from_bytes(record.counted).bit_count() == record.invited_count
 
 
-def test_retrain_starts_early_again_once_the_earlier_sleeps_have_ended():
+def test_retrain_waits_for_the_shorter_sleep_once_the_earlier_sleeps_have_ended():
     cluster = create_idle_cluster()
     shorten_sleep(cluster, commands.Configure(poll_interval_s=33.0))
     cluster.scheduler.run_for(50)
-    assert_early_schedule(cluster)
-    assert b"earlier_sleep_s" not in cluster.leader.log.get_part("open_round")
-
-
-def test_slightly_shorter_interval_keeps_the_early_start_and_extends_its_turnout_rule():
-    cluster = create_idle_cluster()
-    end_s = shorten_sleep(cluster, commands.Configure(poll_interval_s=42.0))
-    cluster.run_command(commands.Retrain())
-    state, now_s = cluster.state, cluster.leader.host.schedule_clock.get_time_s()
-    assert state.open_round.wait_s < state.cohort.plan.max_sleep_s / 2
-    assert state.open_round.wait_s + state.open_round.unwoken_s == pytest.approx(end_s - now_s, abs=0.5)
+    assert_complete_schedule(cluster)
 
 
 @pytest.mark.parametrize("event", ["import", "retrain", "restore"])

@@ -15,7 +15,8 @@ def test_an_idle_cluster_plans_again_only_if_its_poll_interval_is_too_short(inte
     finish_schedule(cluster)
     plan, version, release = cluster.state.cohort.plan, cluster.state.version, cluster.state.release
     # The digest of 0.3.0 has other inputs, so it never equals the current one.
-    stored = StoredPlan(replace(plan, poll_interval_s=interval_factor * plan.poll_interval_s), bytes(32))
+    shortened = replace(plan, poll_interval_s=interval_factor * plan.poll_interval_s)
+    stored = StoredPlan((replace(cluster.state.cohort_parts.stored.phases[0], plan=shortened),), bytes(32))
     cluster.leader.submit_change(lambda _: Change({PLAN_PART: stored}), lambda _: None)
     cluster.scheduler.run_for(30)
     state = cluster.state

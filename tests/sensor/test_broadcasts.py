@@ -9,6 +9,7 @@ from maskvote.gateway.broadcast_object import encode_release_object
 from maskvote.gateway.broadcast_windows import WINDOW_TABLE
 from maskvote.gateway.wakes import WakePlanner
 from maskvote.model.clips import LabelledClips
+from maskvote.model.phases import build_phases
 from maskvote.model.settings import MAX_WIDTH, create_settings
 from maskvote.protocol import broadcasts
 from maskvote.protocol.broadcasts import Beacon, Fragment, decode_frame, encode_frame
@@ -263,7 +264,9 @@ def test_the_plan_names_the_method_that_the_gateway_uses(bits_per_second, is_bro
     parameters, cell_sizes = network.parameters, np.array([[len(network.roster), 0, 0]])
     settings, radio = parameters.settings, parameters.radio
     airtimes = estimate_airtimes(radio, settings.vote_bit_count, settings.mask_bit_count)
-    description = describe_plan(Planner(cell_sizes, [(0, 1)], radio, airtimes), Schedule(1, PERIOD_S, 4))
+    description = describe_plan(
+        Planner(cell_sizes, [(0, 1)], radio, airtimes), Schedule(build_phases(1), PERIOD_S, 4)
+    )
     assert ("by broadcast" if is_broadcast else "by unicast") in description
 
 

@@ -5,8 +5,9 @@ import numpy as np
 import pytest
 
 from maskvote.errors import InputError
+from maskvote.model.phases import build_phases
 from maskvote.simulation.scenario import draw_district_sizes
-from maskvote.training.plan import Planner, Schedule, describe_plan
+from maskvote.training.plan import Planner, Schedule, choose_round_count, describe_plan
 from maskvote.training.plan_radio import (
     MAX_OCCUPANCY,
     RadioSettings,
@@ -52,7 +53,9 @@ def test_omitted_settings_fit_any_fleet(seed):
         with pytest.raises(InputError, match="a release would take"):
             planner.choose_valid_schedule(None, None, cohort_size)
         return
-    schedule = planner.choose_valid_schedule([None, 5, 1000][seed // 3 % 3], None, cohort_size)
+    schedule = planner.choose_valid_schedule(
+        [None, build_phases(5), build_phases(1000)][seed // 3 % 3], None, cohort_size
+    )
     assert planner.estimate_cost(schedule).vote_occupancy <= MAX_OCCUPANCY
     assert (
         planner.estimate_cost(schedule).rollout_s
@@ -69,7 +72,7 @@ def test_a_small_fleet_invites_everyone_at_the_default_period():
 
 def test_the_period_allows_for_a_partners_sensors():
     periods_s = [
-        create_planner(sizes).choose_schedule(1000, None, 700).round_period_s
+        create_planner(sizes).choose_schedule(build_phases(1000), None, 700).round_period_s
         for sizes in ([7000, 1, 7000, 1], [7000, 7000, 1, 1])
     ]
     assert periods_s[1] == pytest.approx(2 * periods_s[0], rel=0.01)
@@ -99,9 +102,11 @@ def test_a_slightly_short_period_shrinks_the_cohort():
 def test_settings_that_cannot_fit_are_refused_with_a_period_that_fits(sizes, period_s, cohort_size, message):
     planner = create_planner(sizes)
     with pytest.raises(InputError, match=message) as refusal:
-        planner.choose_valid_schedule(100, period_s, cohort_size)
+        planner.choose_valid_schedule(build_phases(100), period_s, cohort_size)
     suggested_s = float(str(refusal.value).partition("period (")[2].partition(" s fits")[0])
-    assert planner.choose_valid_schedule(100, suggested_s, cohort_size).round_period_s > period_s
+    assert (
+        planner.choose_valid_schedule(build_phases(100), suggested_s, cohort_size).round_period_s > period_s
+    )
 
 
 def test_a_radio_that_cannot_carry_one_vote_per_hour_is_refused():
@@ -111,7 +116,7 @@ def test_a_radio_that_cannot_carry_one_vote_per_hour_is_refused():
 
 def test_the_description_has_the_duration_the_radio_and_the_channel():
     planner = create_planner([50] * 20)
-    lines = describe_plan(planner, planner.choose_valid_schedule(12, 600, 100)).splitlines()
+    lines = describe_plan(planner, planner.choose_valid_schedule(build_phases(12), 600, 100)).splitlines()
     assert lines[0].startswith("Plan: 12 rounds of 600 s, each inviting 100 of 1,000 sensors")
     assert "training 2.0 h" in lines[1] and "s on average" in lines[2] and "% in the rollout" in lines[3]
 
@@ -145,8 +150,8 @@ def test_the_longest_sleep_has_room_for_a_rollout_after_a_failover():
 
 def test_settings_from_an_earlier_log_keep_their_schedule_and_get_time_for_a_failover():
     planner = create_planner(FULL_SIZE)
-    assert planner.choose_valid_schedule(None, None, None) == Schedule(70, 90, 560)
-    planner.validate_schedule(Schedule(70, 150, 800))
+    assert planner.choose_valid_schedule(None, None, None) == Schedule(build_phases(70), 90, 560)
+    planner.validate_schedule(Schedule(build_phases(70), 150, 800))
     failover_count = int((FULL_SIZE + np.roll(FULL_SIZE, 1)).max())
     assert planner.rollout.compute_poll_interval_s(150) > failover_count * planner.airtimes.release_s / 0.36
 
@@ -154,7 +159,10 @@ def test_settings_from_an_earlier_log_keep_their_schedule_and_get_time_for_a_fai
 @pytest.mark.parametrize("sizes", [draw_district_sizes(1, 10**6, 200, 1.0, 25_000), [25_000] * 40])
 def test_a_million_sensors_need_broadcast(sizes):
     radio = UNLICENSED | {"max_datagram_bytes": 255}
-    assert create_planner(sizes, **radio).choose_valid_schedule(95, None, None, 25).cohort_size == 560
+    assert (
+        create_planner(sizes, **radio).choose_valid_schedule(build_phases(95, 25), None, None).cohort_size
+        == 560
+    )
     with pytest.raises(InputError, match=r"of them after a failover\).*; set --broadcast-address"):
         create_planner(sizes, **radio | {"broadcast_address": ""}).choose_valid_schedule(None, None, None)
 
@@ -166,7 +174,9 @@ def test_omitted_settings_fit_the_duty_cycle_in_every_phase(seed):
     planner = create_planner(
         sizes, **UNLICENSED | {"gateway_duty_cycle": duty_cycle}, channel_count=int(rng.choice([1, 8]))
     )
-    estimate = planner.estimate_cost(planner.choose_valid_schedule(60, None, None, 20 * (seed % 2)))
+    estimate = planner.estimate_cost(
+        planner.choose_valid_schedule(build_phases(60, 20 * (seed % 2)), None, None)
+    )
     for phase in ("first_contact", "vote", "rollout", "idle"):
         assert 0 < getattr(estimate, f"{phase}_duty_cycle") <= duty_cycle
 
@@ -180,7 +190,9 @@ def test_a_unicast_rollout_that_the_duty_cycle_prolongs_beyond_the_longest_sleep
 @pytest.mark.parametrize("review_round_count", [0, 25])
 def test_rounds_leave_a_gateway_with_a_small_partner_airtime_for_retries(review_round_count):
     planner = create_planner([7000, 5, 5, 5], **UNLICENSED)
-    estimate = planner.estimate_cost(planner.choose_valid_schedule(95, None, 50, review_round_count))
+    estimate = planner.estimate_cost(
+        planner.choose_valid_schedule(build_phases(95, review_round_count), None, 50)
+    )
     spare_duty_cycle = planner.radio.sustained_duty_cycle - estimate.idle_duty_cycle
     assert estimate.vote_duty_cycle - estimate.idle_duty_cycle < 0.86 * spare_duty_cycle
 
@@ -208,15 +220,17 @@ def create_partly_labelled_planner(**radio_fields):
 
 def test_a_review_cohort_ignores_labels():
     planner = create_partly_labelled_planner()
-    schedule = planner.choose_valid_schedule(90, None, None, 20)
-    cells = planner.build_cohort(schedule, 1, is_review=True).plan.get_cells().reshape(-1, 3)
+    schedule = planner.choose_valid_schedule(build_phases(90, 20), None, None)
+    cells = planner.build_cohort(schedule, 1, schedule.phases[1]).plan.get_cells().reshape(-1, 3)
     assert (cells == cells[:, :1]).all()
-    assert cells.tobytes() == create_planner(FULL_SIZE).build_cohort(schedule, 1, is_review=True).plan.cells
+    assert (
+        cells.tobytes() == create_planner(FULL_SIZE).build_cohort(schedule, 1, schedule.phases[1]).plan.cells
+    )
 
 
 def test_the_estimate_and_the_budget_check_include_the_teacher_and_the_shared_clips():
     planner = create_planner([50] * 20)
-    labelled, review = Schedule(30, 600, 130), Schedule(30, 600, 130, 30)
+    labelled, review = Schedule(build_phases(30), 600, 130), Schedule(build_phases(30, 30), 600, 130)
     airtimes = estimate_airtimes(planner.radio, 4642, 15_074, 2240)
     before, after = planner.estimate_cost(labelled), replace(planner, airtimes=airtimes).estimate_cost(review)
     input_s = airtimes.teacher_s + airtimes.shared_clips_s
@@ -237,7 +251,10 @@ def test_a_period_that_the_channels_have_shortened_adds_no_idle_polls():
 
 def test_the_expected_size_of_a_release_lowers_only_the_mean_radio_time():
     generous = create_planner(FULL_SIZE, **UNLICENSED)
-    release_s, schedule = estimate_binary_release_s(generous.radio, 15_074), Schedule(30, 600.0, 200)
+    release_s, schedule = (
+        estimate_binary_release_s(generous.radio, 15_074),
+        Schedule(build_phases(30), 600.0, 200),
+    )
     before = generous.estimate_cost(schedule)
     after = replace(generous, expected_release_s=release_s).estimate_cost(schedule)
     saved_s = generous.airtimes.release_s - release_s
@@ -252,7 +269,8 @@ def test_the_default_plan_is_never_refused_for_its_period(
     bits_per_second, district_size, district_count, review_round_count
 ):
     planner = create_planner([district_size] * district_count, bits_per_second=bits_per_second)
-    schedule = planner.choose_valid_schedule(None, None, None, review_round_count)
+    phases = build_phases(choose_round_count(planner.sensor_count), review_round_count)
+    schedule = planner.choose_valid_schedule(phases, None, None)
     assert planner.estimate_cost(schedule).radio_seconds_worst_hour <= planner.radio.seconds_per_hour
 
 

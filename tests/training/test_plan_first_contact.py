@@ -2,6 +2,7 @@
 
 import pytest
 
+from maskvote.model.phases import build_phases
 from maskvote.training import plan_radio
 from maskvote.training.plan import Schedule
 from tests.training.test_plan import UNLICENSED, create_planner
@@ -10,7 +11,7 @@ from tests.training.test_plan import UNLICENSED, create_planner
 @pytest.mark.parametrize(("district_sizes", "cohort_size"), [([2000] * 4, 8000), ([25_000] * 2, 10)])
 def test_the_first_contacts_fit_if_every_unlabelled_sensor_needs_a_challenge(district_sizes, cohort_size):
     planner = create_planner(district_sizes, **UNLICENSED)
-    first_contact_s = planner.estimate_cost(Schedule(30, 7200, cohort_size)).first_contact_s
+    first_contact_s = planner.estimate_cost(Schedule(build_phases(30), 7200, cohort_size)).first_contact_s
     share_per_byte = max(district_sizes) * 8 / planner.radio.bits_per_second / first_contact_s
     occupancy = share_per_byte * (plan_radio.SESSION_BYTES + plan_radio.POLL_BYTES)
     duty_cycle = share_per_byte * (plan_radio.CHALLENGE_BYTES + plan_radio.POLL_REPLY_BYTES)
@@ -20,7 +21,7 @@ def test_the_first_contacts_fit_if_every_unlabelled_sensor_needs_a_challenge(dis
 
 def test_the_first_contacts_leave_room_for_the_earlier_sensors_polls():
     planner = create_planner([25_000] * 2, **UNLICENSED)
-    estimate, airtimes = planner.estimate_cost(Schedule(30, 150, 10)), planner.airtimes
+    estimate, airtimes = planner.estimate_cost(Schedule(build_phases(30), 150, 10)), planner.airtimes
     sensor_share = (
         airtimes.first_contact_s / estimate.first_contact_s + airtimes.poll_s / estimate.poll_interval_s
     )

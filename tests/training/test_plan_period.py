@@ -9,6 +9,7 @@ from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.rule import RoundContext
 from maskvote.aggregation.rule_state import DISTRICT_DTYPE
 from maskvote.aggregation.weights import compute_vote_weights, count_invited_votes, limit_district_weights
+from maskvote.model.phases import build_phases
 from maskvote.simulation.scenario import draw_district_sizes
 from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT, CohortIndex, advance_cohort
 from maskvote.training.cohort_allocation import count_effective_votes, sum_channel_loads
@@ -35,17 +36,17 @@ def create_random_planner(seed):
 
 def choose_default_schedule(planner, round_count=None):
     counts = choose_round_counts(planner.cell_sizes.sum(0), round_count)
-    return planner.choose_valid_schedule(counts.total, None, None, counts.review)
+    return planner.choose_valid_schedule(build_phases(counts.total, counts.review), None, None)
 
 
-def get_invitations(planner, schedule, is_review):
+def get_invitations(planner, schedule, phase):
     """Return float[2, D, STRATUM_COUNT]: each cell's invited votes per round, and the weight of one."""
-    cells = planner.build_cohort(schedule, 1, is_review).plan.get_cells().reshape(-1, STRATUM_COUNT)
+    cells = planner.build_cohort(schedule, 1, phase).plan.get_cells().reshape(-1, STRATUM_COUNT)
     return np.array([planner.cell_sizes * (cells["rate"] / RING_SIZE) * cells["vote_limit"], cells["weight"]])
 
 
-def measure_effective_count(planner, schedule, is_review):
-    counts, weights = get_invitations(planner, schedule, is_review)
+def measure_effective_count(planner, schedule, phase):
+    counts, weights = get_invitations(planner, schedule, phase)
     return (counts * weights).sum() ** 2 / (counts * weights**2).sum()
 
 
@@ -59,7 +60,7 @@ def test_effective_votes_match_a_hand_calculation():
 
 def test_a_short_review_in_a_fleet_with_one_large_district_is_not_refused():
     planner = create_labelled_planner([3600, 300, 200], FEW_LABELS, max_datagram_bytes=255)
-    assert choose_default_schedule(planner, 5).review_round_count == 2
+    assert choose_default_schedule(planner, 5).phases == build_phases(5, 2)
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -67,8 +68,8 @@ def test_the_default_period_is_valid_and_fits_every_gateway_after_a_failover(see
     planner = create_random_planner(seed)
     schedule = choose_default_schedule(planner, [None, None, 5][seed % 3])
     downlink_s = estimate_downlink_airtimes(planner.radio, planner.airtimes).vote_s
-    for is_review in schedule.list_kinds():
-        counts = USED_VOTE_SHARE * get_invitations(planner, schedule, is_review)[0].sum(1)
+    for phase in schedule.phases:
+        counts = USED_VOTE_SHARE * get_invitations(planner, schedule, phase)[0].sum(1)
         rate = sum_channel_loads(counts, planner.district_gateways)[1].max() / schedule.round_period_s
         assert rate * planner.airtimes.vote_s <= VOTE_OCCUPANCY * 1.001
         assert rate * downlink_s <= planner.rollout.spare_duty_cycle
@@ -78,11 +79,11 @@ def test_the_default_period_is_valid_and_fits_every_gateway_after_a_failover(see
 def test_the_default_period_keeps_the_effective_votes_and_every_sensors_weight(seed):
     planner = create_random_planner(seed)
     schedule = choose_default_schedule(planner)
-    for is_review in schedule.list_kinds():
+    for phase in schedule.phases:
         if schedule.round_period_s < MAX_DEFAULT_PERIOD_S:
-            unlimited = measure_effective_count(planner, replace(schedule, round_period_s=1e9), is_review)
-            assert measure_effective_count(planner, schedule, is_review) >= 0.799 * unlimited
-        counts, weights = get_invitations(planner, schedule, is_review)
+            unlimited = measure_effective_count(planner, replace(schedule, round_period_s=1e9), phase)
+            assert measure_effective_count(planner, schedule, phase) >= 0.799 * unlimited
+        counts, weights = get_invitations(planner, schedule, phase)
         for masses, sizes in zip((counts * weights).T, planner.cell_sizes.T, strict=True):
             sensor_weights = masses[sizes > 0] / sizes[sizes > 0]
             assert sensor_weights == pytest.approx(np.full_like(sensor_weights, sensor_weights[:1]), rel=1e-3)
@@ -94,22 +95,24 @@ def test_one_step_below_the_default_period_loses_votes(sizes):
     schedule = choose_default_schedule(planner)
     shorter = replace(schedule, round_period_s=schedule.round_period_s - PERIOD_STEP_S)
     assert any(
-        get_invitations(planner, shorter, is_review)[0].sum() < schedule.cohort_size - 0.5
-        or measure_effective_count(planner, shorter, is_review)
-        < 0.8 * measure_effective_count(planner, replace(schedule, round_period_s=1e9), is_review)
-        for is_review in schedule.list_kinds()
+        get_invitations(planner, shorter, phase)[0].sum() < schedule.cohort_size - 0.5
+        or measure_effective_count(planner, shorter, phase)
+        < 0.8 * measure_effective_count(planner, replace(schedule, round_period_s=1e9), phase)
+        for phase in schedule.phases
     )
 
 
 def test_a_cohort_of_the_whole_fleet_gets_the_period_that_its_busiest_channel_needs():
     planner = create_planner([900, 50, 50])
-    period_s = planner.choose_valid_schedule(30, None, 1000).round_period_s
+    period_s = planner.choose_valid_schedule(build_phases(30), None, 1000).round_period_s
     needed_s = USED_VOTE_SHARE * 950 * planner.airtimes.vote_s / VOTE_OCCUPANCY
     assert needed_s <= period_s < needed_s + PERIOD_STEP_S
 
 
 def test_a_fleet_without_active_sensors_gets_the_shortest_period():
-    assert create_planner([0, 0]).choose_schedule(30, None, 10) == Schedule(30, 600, 10)
+    assert create_planner([0, 0]).choose_schedule(build_phases(30), None, 10) == Schedule(
+        build_phases(30), 600, 10
+    )
 
 
 def measure_attacker_shares(planner, schedule, is_attacker, key):

@@ -39,6 +39,7 @@ from maskvote.cloud.state.migration import upgrade_parts
 from maskvote.cloud.state.pair_keys import get_sealed_keys, list_gateways_without_keys
 from maskvote.cloud.state.revocation_codec import read_genesis_gateways
 from maskvote.cloud.state.version_archive import archive_versions
+from maskvote.cloud.state.waits import WakeEvidence
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import LOG_TABLES
 from maskvote.errors import StorageError
@@ -145,7 +146,9 @@ class CloudNode:
         self.dispatch = DispatchService(host, self.state, self._proposer, self.reports, self.field)
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
         self._open_labels = OpenLabelMigration(host, self.state, self._proposer, self.reports.clock)
-        self.retrainer = Retrainer(host, self.state, self._proposer, self.reports.clock, self.field)
+        self.retrainer = Retrainer(
+            host, self.state, self._proposer, self.reports.clock, self.field, self.get_wake_evidence
+        )
         self.releaser = Releaser(host, self.state, self._proposer, self._stalls)
         self._adopter = ReleaseAdopter(
             host, self.anchor, self.state, self._proposer, self._publisher.sessions
@@ -263,8 +266,7 @@ class CloudNode:
             self._publisher.commit_window.remove_gateway(index)
             self._coordinator.handle_disconnect(index)
             self.field.calibrator.connected_gateways.discard(index)
-            self.recoverer.cohort_positions.pop(index, None)
-            self.recoverer.max_sleeps_s.pop(index, None)
+            self.recoverer.gateway_states.pop(index, None)
             self.revocations.handle_disconnect(index)
 
     def handle_message(self, peer: str, message: Any, is_relayed: bool = False) -> None:
@@ -350,6 +352,10 @@ class CloudNode:
         """Commit `build(state)` when the log is free. `on_done` gets its index, or the error."""
         self._apply_log_change()
         self._proposer.submit_change(build, on_done)
+
+    def get_wake_evidence(self, precedes_contacts: bool = False) -> WakeEvidence:
+        time_s = self.reports.clock.get_time_s()
+        return WakeEvidence(time_s, precedes_contacts, get_radio_use=self._publisher.get_radio_use)
 
     def check_command(self, command: Command) -> None:
         """Raise InputError if the leader's sessions forbid `command`. Call it in the change's builder."""

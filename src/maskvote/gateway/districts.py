@@ -3,12 +3,10 @@
 import itertools
 
 import numpy as np
-from numpy.typing import NDArray
 
 from maskvote.gateway.invitations import RoundInvitations, compute_wake_phases
 from maskvote.protocol.backhaul_messages import DistrictAssignment
 from maskvote.protocol.keys import PAIR_KEY_SIZE_BYTES, get_gateway_name
-from maskvote.protocol.next_cohort import NextCohort
 from maskvote.training.cohort import Cohort, CohortPlan
 
 
@@ -34,8 +32,6 @@ class ServedDistrict:
         self._round_number = 0
         self._wake_phases: dict[CohortPlan, list[float]] = {}
         self.review_invitations: RoundInvitations | None = None  # of the first review round, until it opens
-        self.next_cohort: NextCohort | None = None
-        self._candidates: dict[int, NDArray[np.bool_]] = {}  # by key index
         self.partner_record = assignment.partner
         partners = [index for index in assignment.district.get_gateways() if index != gateway_index]
         self.partner = get_gateway_name(partners[0]) if partners else None
@@ -57,22 +53,6 @@ class ServedDistrict:
             self.review_invitations = (
                 None if plan is None else RoundInvitations(Cohort(plan), self.roster, self.strata)
             )
-
-    def set_next_cohort(self, cohort: NextCohort | None) -> None:
-        if cohort != self.next_cohort:
-            self.next_cohort, self._candidates = cohort, {}
-
-    def is_candidate(self, position: int, cohort_seed: int, time_s: float) -> bool:
-        """Return whether a schedule that starts at the cluster's `time_s` invites the sensor."""
-        assert self.next_cohort is not None
-        if (key_index := self.next_cohort.get_key_index(time_s)) not in self._candidates:
-            self._candidates = {
-                key: row for key, row in self._candidates.items() if abs(key - key_index) == 1
-            }
-            self._candidates[key_index] = self.next_cohort.mark_candidates(
-                cohort_seed, key_index, self.roster, self.strata.astype(np.int64)
-            )
-        return self._candidates[key_index].item(position)
 
     def get_wake_phase(self, position: int, invitations: RoundInvitations | None = None) -> float:
         """`invitations` default to those of the open round."""

@@ -1,21 +1,19 @@
 """The latest committed state that a gateway has learned, and recent versions to take deltas from."""
 
-from collections.abc import Iterable
-
 from msgspec.structs import replace
 
 from maskvote.gateway import storage
 from maskvote.gateway.release_bases import ReleaseBases
 from maskvote.gateway.review_service import ReviewService
 from maskvote.gateway.storage import ASSIGNMENT_TABLE, LEVELS_TABLE, RELEASE_TABLE, ROUND_TABLE, HeldRound
-from maskvote.protocol.backhaul_messages import Assignment, CohortPosition, RoundKey, RoundUpdate
+from maskvote.protocol.backhaul_messages import Assignment, RoundKey, RoundUpdate
+from maskvote.protocol.cohorts import compute_sleep_limit_s
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.level_diffs import decode_level_diff, replace_levels
 from maskvote.protocol.releases import CertifiedRelease, is_release_certificate_valid
 from maskvote.protocol.stages import Stage
 from maskvote.protocol.versions import compute_version_hash, get_signed_content, is_certificate_valid
 from maskvote.runtime.host import Host
-from maskvote.training.cohort import compute_cursors
 
 RETAINED_VERSION_COUNT = 32
 
@@ -88,6 +86,7 @@ class HeldVersion:
         return None
 
     def store_update(self, update: RoundUpdate) -> None:
+        earlier_sleep_s = self.get_max_sleep_s()
         if update.assignment is not None:
             self.assignment = update.assignment
             self.write_row(ASSIGNMENT_TABLE)
@@ -106,7 +105,7 @@ class HeldVersion:
                 update.assignment_digest,
                 update.cohorts,
                 staged_number,
-                earlier_sleep_s=self.get_max_sleep_s(),
+                earlier_sleep_s=earlier_sleep_s,
             )
         )
         self._deadline_s = self._round_start_s + update.schedule.remaining_s
@@ -118,22 +117,16 @@ class HeldVersion:
         """Return the time within which every sleep ends that this gateway has given."""
         if self.round is None:
             return 0.0
-        elapsed_s = self._host.duration_clock.get_time_s() - self._round_start_s
-        sleeps_s = [cohort.plan.max_sleep_s for cohort in self.round.cohorts.values()]
-        return max([0.0, self.round.earlier_sleep_s - elapsed_s, *sleeps_s])
-
-    def build_cohort_position(self, open_voters: Iterable[int]) -> CohortPosition | None:
-        if self.round is None or not self.round.cohorts or not self.round.certified.version.is_training:
-            return None
-        cohorts = list(self.round.cohorts.values())
-        voters = [index for cohort in cohorts for index in cohort.progress.get_used_votes().tolist()]
-        if any(cohort.plan.has_spare_rounds() for cohort in cohorts):
-            voters += open_voters
-        cursors = {index: tuple(compute_cursors(part).tolist()) for index, part in self.round.cohorts.items()}
-        version, plan, progress = self.round.certified.version, cohorts[0].plan, cohorts[0].progress
-        step, now_s = version.publication.step, self._host.duration_clock.get_time_s()
-        remaining_s = int(max(0.0, self._deadline_s - now_s))
-        return CohortPosition(plan.key, progress.round_index, cursors, voters, step, remaining_s)
+        now_s, version = self._host.duration_clock.get_time_s(), self.round.certified.version
+        sleeps_s = [
+            cohort.plan.max_sleep_s
+            if self.assignment is None
+            else compute_sleep_limit_s(
+                version, self.assignment.parameters, cohort.plan, self._deadline_s - now_s
+            )
+            for cohort in self.round.cohorts.values()
+        ]
+        return max([0.0, self.round.earlier_sleep_s - (now_s - self._round_start_s), *sleeps_s])
 
     def write_row(self, table: str) -> None:
         values = {ROUND_TABLE: self.round, ASSIGNMENT_TABLE: self.assignment, RELEASE_TABLE: self.release}

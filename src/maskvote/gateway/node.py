@@ -103,7 +103,7 @@ class GatewayNode:
         self._peers[identity.name] = identity
         if identity.name in CLOUD_NAMES:
             self._revocations.send_receipt((identity.name,))
-            self._send_state((identity.name,), self._held.build_cohort_position(self._vote_log.payloads))
+            self._send_state((identity.name,))
             self._send_cloud_records((identity.name,))
             self.intake.reports.handle_session_change(identity.name)
         self._duty_cycle_announcer.handle_connect(identity.name)
@@ -435,7 +435,7 @@ class GatewayNode:
         if age_s > MAX_COUNTDOWN_AGE_S and (schedule := self._build_schedule()) is not None:
             self.host.send(cloud, schedule)
 
-    def _send_state(self, clouds: tuple[str, ...], position: messages.CohortPosition | None = None) -> None:
+    def _send_state(self, clouds: tuple[str, ...]) -> None:
         partners = sorted(parse_node_name(name)[1] for name in self._unreachable_partners)
         state = messages.GatewayState(
             self._held.key.round_number - 1,
@@ -446,7 +446,6 @@ class GatewayNode:
             messages.get_release_key(self._held.release),
             self._build_schedule(),
             self.intake.leader,
-            position,
             review_keys=self._held.review.keys,
             staged_key=messages.get_release_key(self._held.staged_release),
             max_sleep_s=self._held.get_max_sleep_s(),

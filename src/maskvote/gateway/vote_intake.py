@@ -87,7 +87,6 @@ class VoteIntake:
         for district in self.districts:
             district.set_cohort(self._held.key.round_number, update.cohorts[district.index])
             district.set_review_plan(update.review_plans.get(district.index))
-            district.set_next_cohort(update.next_cohorts.get(district.index))
         self._revoked_declarations = {
             index: rounds for index, rounds in self._revoked_declarations.items() if self.is_revoked(index)
         }

@@ -8,7 +8,7 @@ Gateways know the review's invitations in advance, so its first round needs no w
   since its labels follow its first report.
 - Vote: between 10% and 70% of the period, spread evenly over the district's invited sensors.
 - Poll: once per poll interval, evenly spread. During training, between 80% of a period and 6% of the next,
-  away from the votes. Between schedules, a candidate of the NextCohort polls several times per interval.
+  away from the votes.
 - Release: the poll after the schedule's end. Each sensor has its own slot, 9 s apart at 20 kbit/s and a duty
   cycle of 10%, or closer with broadcast.
 
@@ -30,7 +30,6 @@ from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.rollout import RolloutSlots
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol.cohorts import BACKOFF_FACTOR, FIRST_VOTE_PERIODS, UNLIMITED_RADIO
-from maskvote.protocol.next_cohort import KEY_LIFETIME_S
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import Participation
 from maskvote.protocol.votes import VoteStatus
@@ -110,9 +109,8 @@ class WakePlanner:
         duration_s = self._slots.duration_s
         slots_end_s = now_s + duration_s - -self._compute_first_slot_s(remaining_s) % plan.poll_interval_s
         deferred_s = intake.admission.queue_download(sensor_index, now_s, slots_end_s, duration_s)
-        if not intake.certified.version.is_training:  # The slot replaces a poll, except a candidate's.
-            poll_s = self._compute_regular_poll_s(district, position, remaining_s)
-            sleep_s = min(plan.max_sleep_s, self._compute_candidate_sleep_s(district, position, poll_s))
+        if not intake.certified.version.is_training:  # The slot replaces a poll.
+            sleep_s = plan.max_sleep_s
         return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
 
     def list_vote_sleeps(self, district: ServedDistrict, earliest_s: float) -> list[tuple[int, float]]:
@@ -206,29 +204,12 @@ class WakePlanner:
         if version.is_training and not schedule.is_paused and min_sleep_s > period_s:
             periods, offset = divmod((sleep_s - remaining_s) / period_s, 1)
             return remaining_s + period_s * (periods + POLL_WINDOW_START + POLL_WINDOW_LENGTH * offset)
-        return min(sleep_s, self._compute_candidate_sleep_s(district, position, poll_s))
+        return sleep_s
 
     def _compute_regular_poll_s(self, district: ServedDistrict, position: int, remaining_s: float) -> float:
         """Polls fill their interval evenly, so that the downloads of a rollback can use all of it."""
         delay_s = self._slots.get_phase(district, position) * district.invitations.cohort.plan.poll_interval_s
         return self._compute_first_slot_s(remaining_s) + delay_s
-
-    def _compute_candidate_sleep_s(self, district: ServedDistrict, position: int, poll_s: float) -> float:
-        """Return the time until a candidate's extra poll, or infinity. `poll_s` is that to any regular one.
-
-        A schedule may start at any time, and its candidates must then wake within NextCohort.max_sleep_s. No
-        sleep is longer than KEY_LIFETIME_S, so only the candidates of today and tomorrow matter.
-        """
-        if (cohort := district.next_cohort) is None:
-            return math.inf
-        time_s = self._intake.reports.contacts.get_time_s()  # the cluster's time
-        interval_s = cohort.plans[0].poll_interval_s / cohort.poll_count
-        for day_offset, start_s in enumerate((0.0, KEY_LIFETIME_S - time_s % KEY_LIFETIME_S)):
-            day_time_s = time_s + day_offset * KEY_LIFETIME_S
-            if district.is_candidate(position, self._intake.parameters.cohort_seed, day_time_s):
-                min_sleep_s = max(start_s, cohort.max_sleep_s - interval_s)
-                return (poll_s - min_sleep_s) % interval_s + min_sleep_s
-        return math.inf
 
 
 def compute_vote_sleep(skipped_periods: int, remaining: float, phase: float) -> float:

@@ -16,7 +16,6 @@ from maskvote.protocol.log_messages import (
     WitnessReply,
     WitnessRequest,
 )
-from maskvote.protocol.next_cohort import NextCohort
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.report_backhaul import CloudReportMessage, GatewayReportReply, GatewayReportRequest
@@ -30,14 +29,14 @@ from maskvote.protocol.revocation_messages import (
 from maskvote.protocol.stages import Stage
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
-from maskvote.training.cohort import RING_SIZE, Cohort, CohortPlan
+from maskvote.training.cohort import Cohort, CohortPlan
 from maskvote.training.plan_radio import MIN_DUTY_CYCLE
 
 MAX_UNCOUNTED_BATCH_SIZE = 512  # A new leader decodes one batch from every gateway at once.
 MAX_CHANNEL_OCCUPANCY = 1e9
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
-RingIndex = Annotated[int, msgspec.Meta(ge=0, lt=RING_SIZE)]
+
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 UncountedBatch = Annotated[list[UncountedVote], msgspec.Meta(max_length=MAX_UNCOUNTED_BATCH_SIZE)]
 
@@ -148,21 +147,6 @@ class DutyCycleLimit(Message, frozen=True, tag=78):
     is_caught_up: bool = False
 
 
-class CohortPosition(msgspec.Struct, frozen=True, array_like=True):
-    """The invitations of a gateway's open round, from which a restored cloud continues.
-
-    `cursors` has one cursor per stratum, by district. `voters` has a sensor's index once for each counted or
-    stored vote of its current invitation.
-    """
-
-    key: Annotated[int, msgspec.Meta(ge=0)]
-    round_index: RingIndex
-    cursors: dict[int, tuple[RingIndex, RingIndex, RingIndex]]
-    voters: list[Count]
-    step: Count = 0  # of the held version
-    remaining_s: Count = 0  # until the deadline, rounded down
-
-
 class ReviewKeys(Message, frozen=True):
     """The number and the key generation of each review input that a gateway holds."""
 
@@ -185,7 +169,7 @@ class GatewayState(Message, frozen=True, tag=50):
     `release_key` is the held release's number and key generation. `schedule` is the open round on the
     gateway's monotonic clock, which a new leader adopts; it is None until a leader has sent one in this boot.
     `leader` sent the last RoundUpdate, and has not resigned.
-    Only a session's first state has `cohort_position`. `staged_key` is the `release_key` of a staged release.
+    `staged_key` is the `release_key` of a staged release.
     The gateway's sleeps end within `max_sleep_s`, or it is 0. A restored backup may have a shorter limit.
     `unreachable_partners` are gateway indexes.
     """
@@ -198,7 +182,7 @@ class GatewayState(Message, frozen=True, tag=50):
     release_key: tuple[int, int] | None = None
     schedule: "RoundSchedule | None" = None
     leader: Annotated[str, msgspec.Meta(max_length=16)] | None = None
-    cohort_position: CohortPosition | None = None
+    unused_cohort_position: list[object] | None = None  # Gateways of 0.5.0 fill this position.
     review_keys: ReviewKeys = ReviewKeys()
     staged_key: tuple[int, int] | None = None
     max_sleep_s: Annotated[float, msgspec.Meta(ge=0, le=86400)] = 0.0
@@ -257,7 +241,6 @@ class RoundUpdate(Message, frozen=True, tag=52):
     Unless `base_number` is None, the version's levels are a level diff from that version's.
     `teacher` is None if the gateway holds it or needs none. Its levels are a level diff from the version's.
     `review_plans` has each district's plan for the review rounds, while those are still to come.
-    `next_cohorts` has each district's part of the next schedule's cohort, between two schedules.
     `assignment_patch` replaces `assignment`. Its base is the held (generation, Assignment) as MessagePack.
     `stage` names the sample that gets `staged_release`, which is None if the gateway holds it.
     `replanned_number` is that of the last version whose invitations the earlier sleeps do not cover, or 0.
@@ -279,7 +262,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     assignment_patch: Patch | None = None
     stage: Stage | None = None
     staged_release: CertifiedRelease | None = None
-    next_cohorts: dict[int, NextCohort] = {}
+    unused_next_cohorts: dict[int, None] = {}  # Gateways of 0.5.0 expect a map at this position.
     replanned_number: int = 0
 
 

@@ -6,11 +6,12 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from maskvote.model.phases import PhaseKind, list_remaining_phases
 from maskvote.model.public_random import derive_key
 from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.registry import ClusterParameters, District, Fleet
 from maskvote.protocol.versions import Version
-from maskvote.training.cohort import MAX_SLEEP_FACTOR, STRATUM_COUNT, Cohort
+from maskvote.training.cohort import MAX_SLEEP_FACTOR, STRATUM_COUNT, Cohort, CohortPlan
 from maskvote.training.plan import Planner, Schedule
 from maskvote.training.plan_radio import RadioSettings, estimate_airtimes, estimate_binary_release_s
 
@@ -52,32 +53,35 @@ def choose_label_wait_s(planner: Planner, period_s: float) -> float:
 
 def get_schedule(parameters: ClusterParameters, fleet: Fleet) -> Schedule:
     cohort_size = parameters.cohort_size or fleet.sensor_count
-    return Schedule(
-        parameters.settings.round_count,
-        parameters.round_period_s,
-        cohort_size,
-        parameters.settings.review_round_count,
-    )
+    return Schedule(parameters.settings.phases, parameters.round_period_s, cohort_size)
 
 
 def plan_cohort(
-    parameters: ClusterParameters,
-    fleet: Fleet,
-    districts: Sequence[District],
-    key_index: int,
-    is_review: bool = False,
+    parameters: ClusterParameters, fleet: Fleet, districts: Sequence[District], key_index: int, step: int = 0
 ) -> Cohort:
-    """Return the cohort for one kind of round. `key_index` selects the order, and is new for a schedule."""
+    """Return the cohort of the phase of `step`. `key_index` selects the order, and is new for a schedule."""
     planner = create_planner(parameters.settings, parameters.radio, fleet, districts)
-    key = derive_key(parameters.cohort_seed, key_index)
-    return planner.build_cohort(
-        get_schedule(parameters, fleet), get_review_key(key) if is_review else key, is_review
-    )
+    phase = list_remaining_phases(parameters.settings.phases, step)[0]
+    key = get_phase_key(derive_key(parameters.cohort_seed, key_index), phase.kind)
+    return planner.build_cohort(get_schedule(parameters, fleet), key, phase)
 
 
-def get_review_key(labelled_key: int) -> int:
+def get_phase_key(previous_key: int, kind: PhaseKind) -> int:
     """Review rounds have their own order, so that they do not start with the voters of the first round."""
-    return derive_key(labelled_key, 1)
+    return previous_key if kind.needs_labels else derive_key(previous_key, 1)
+
+
+def compute_sleep_limit_s(
+    version: Version, parameters: ClusterParameters, plan: CohortPlan, remaining_s: float
+) -> float:
+    """Return the time within which the sleeps end that gateways give under `version`.
+
+    `remaining_s` is the time to its deadline. If the next round invites everyone, all wake in that round.
+    """
+    has_next_round = version.is_training and version.publication.step + 1 < parameters.settings.round_count
+    if not (has_next_round and version.invites_everyone):
+        return plan.max_sleep_s
+    return min(version.max_sleep_s, max(0.0, remaining_s) + parameters.round_period_s)
 
 
 def add_sleep_limit(

@@ -9,8 +9,8 @@ from maskvote.protocol.registry import QUORUM_PERCENT, get_quorum_size
 # Tampered sensors never sleep. If they are 10% of the invited, this keeps them below a third of any round,
 # while a fleet that misses 40% of its deadlines still reaches it with 40% of the districts down.
 MIN_TURNOUT = 1 / 3
-# While a schedule relies on the extra polls of its NextCohort. If those have failed, as after a step of
-# two cloud clocks, this keeps the tampered sensors below a fifth of a round until the others have woken.
+# While a schedule has waited for less than the longest sleep. If the sensors still sleep after all, this
+# keeps the tampered ones below a fifth of a round until the others have woken.
 MIN_EARLY_TURNOUT = 1 / 2
 MAX_LISTED_GATEWAYS = 10
 

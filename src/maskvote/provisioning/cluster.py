@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 from maskvote.aggregation.rounds import LearningState
 from maskvote.atomic_files import PRIVATE_DIRECTORY_MODE
 from maskvote.cloud.field.tables import POLICY_PART, AlarmPolicy
-from maskvote.cloud.state.cluster_state import build_genesis_content
 from maskvote.cloud.state.commands import SiteColumns
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, list_key_requests
@@ -24,6 +23,7 @@ from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, build_report_key_request
 from maskvote.cloud.state.sites import SiteTable
 from maskvote.cloud.state.trusted_clips import RETIRED_PART
+from maskvote.cloud.state.version_change import build_genesis_content
 from maskvote.consensus.genesis import create_genesis
 from maskvote.field.night_calendar import DEFAULT_TIME_ZONE
 from maskvote.model.clips import LabelledClips

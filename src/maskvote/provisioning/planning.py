@@ -11,6 +11,7 @@ from maskvote.cloud.state.review_state import choose_fleet_round_counts
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import round_to_release
 from maskvote.model.model_file import Model
+from maskvote.model.phases import build_phases
 from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT, TrainingSettings, create_settings
 from maskvote.model.specification import compute_scoring_hash
 from maskvote.protocol.cohorts import create_planner
@@ -46,7 +47,9 @@ def plan_parameters(
         settings = adopt_model(start_model, trusted, model_options.get("min_vote_clip_count"))
     planner = create_planner(settings, radio, registry, districts)
     counts = choose_fleet_round_counts(registry, 1.0, round_count)  # No round has counted the labels yet.
-    schedule = planner.choose_valid_schedule(counts.total, round_period_s, cohort_size, counts.review)
+    schedule = planner.choose_valid_schedule(
+        build_phases(counts.total, counts.review), round_period_s, cohort_size
+    )
     if start_model is None:
         settings = create_pretrained_settings(trusted, seed, **model_options)
     settings = msgspec.structs.replace(settings, round_count=counts.total, review_round_count=counts.review)

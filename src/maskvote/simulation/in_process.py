@@ -247,7 +247,7 @@ def run_in_process(
         if state.optimizer.teacher and not collector.reviewer:
             teachers = Teachers(state.optimizer.teacher, publications[0])
             collector = replace(collector, reviewer=_create_reviewer(settings, teachers, fleet.trusted))
-            cohort = plan_cohort(parameters, registry, districts, 0, is_review=True)
+            cohort = plan_cohort(parameters, registry, districts, 0, state.optimizer.step)
             cohort_index = CohortIndex(cohort.plan.key, cells)
         list_invited = partial(cohort_index.list_invited, cohort)
         votes = collector.collect_votes(list_invited, state, len(publications))

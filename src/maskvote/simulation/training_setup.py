@@ -90,7 +90,7 @@ def plan_scenario(
     settings = replace(settings, round_count=counts.total, review_round_count=counts.review)
     planner = create_planner(settings, radio, registry, districts)
     schedule = planner.choose_schedule(
-        settings.round_count, scenario.round_period_s, scenario.aggregation.cohort_size, counts.review
+        settings.phases, scenario.round_period_s, scenario.aggregation.cohort_size
     )
     return ClusterParameters(
         settings, schedule.round_period_s, schedule.cohort_size, scenario.seed, radio

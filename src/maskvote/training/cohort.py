@@ -22,8 +22,6 @@ EXPECTED_TURNOUT = 0.6
 MAX_VOTES_PER_INVITATION = 3
 MIN_EXTENSION_SENSOR_COUNT = 16
 MAX_SLEEP_FACTOR = 12 / 11
-# Lower bounds for the denominator of estimate_missed_share, which a few sensors would otherwise dominate.
-MIN_WINDOW_ROUND_COUNT, MIN_WINDOW_VOTES_PER_ROUND = 4, 16
 
 CELL_DTYPE = np.dtype(
     [
@@ -55,6 +53,17 @@ class CohortPlan(msgspec.Struct, frozen=True):
 
     def get_cells(self) -> NDArray[np.void]:
         return np.frombuffer(self.cells, CELL_DTYPE)
+
+    def compute_shares(self) -> NDArray[np.float64]:
+        """Return, by cell, the votes per round that are invited from each sensor."""
+        cells = self.get_cells()
+        return np.asarray(cells["rate"] / RING_SIZE * cells["vote_limit"])
+
+    def mark_equal_cells(self, first: Indexes, second: Indexes) -> NDArray[np.bool_]:
+        """Return whether each pair of cells exists, and would give a sensor the same invitations."""
+        cells = self.get_cells()[["cursor", "rate", "length"]]
+        exists = (np.minimum(first, second) >= 0) & (np.maximum(first, second) < len(cells))
+        return np.asarray(exists & (cells[first * exists] == cells[second * exists]))
 
     def has_spare_rounds(self) -> bool:
         """Return whether an invitation can outlast its votes, so that used votes must be tracked."""
@@ -175,7 +184,14 @@ def build_cohort(
     `shares` float[D, STRATUM_COUNT] is the votes per round to invite from each sensor, at most 1.
     """
     shares = np.clip(shares, 1 / RING_SIZE, 1)
-    vote_limits = choose_vote_limits(shares, round_count)
+    return Cohort(
+        _build_plan(key, shares, choose_vote_limits(shares, round_count), cell_sizes, poll_interval_s)
+    )
+
+
+def _build_plan(
+    key: int, shares: NDArray[np.float64], vote_limits: Sizes, cell_sizes: Sizes, poll_interval_s: float
+) -> CohortPlan:
     rates = np.maximum(1, np.floor(RING_SIZE * shares / vote_limits))
     mean_shares = (shares * cell_sizes).sum(0) / np.maximum(1, cell_sizes.sum(0))
     cells = np.zeros(shares.shape, CELL_DTYPE)
@@ -183,7 +199,29 @@ def build_cohort(
     # The spare rounds let a sensor make up for missed deadlines.
     cells["length"] = np.minimum(np.ceil(vote_limits / EXPECTED_TURNOUT), RING_SIZE // rates)
     extension_step = -(-MIN_EXTENSION_SENSOR_COUNT * RING_SIZE // max(1, int((rates * cell_sizes).sum())))
-    return Cohort(CohortPlan(key, cells.tobytes(), poll_interval_s, extension_step))
+    return CohortPlan(key, cells.tobytes(), poll_interval_s, extension_step)
+
+
+def limit_plan(plan: CohortPlan, announced: CohortPlan, cell_sizes: Sizes) -> CohortPlan:
+    """Return `plan`, in which no cell has a higher rate or vote limit than in `announced`.
+
+    Invariant: from the same cursors, no invitation then starts sooner, so no sensor sleeps past its start.
+    A cell that `announced` invites to every round, or lacks, has no sleeping sensor and is not limited.
+    """
+    old = announced.get_cells()[: len(plan.get_cells())]
+    new = plan.get_cells()[: len(old)]
+    is_sooner = (new["rate"] > old["rate"]) | (new["vote_limit"] > old["vote_limit"])
+    if not len(limited := np.flatnonzero(is_sooner & (old["rate"] < RING_SIZE))):
+        return plan
+    shares, vote_limits = plan.compute_shares(), plan.get_cells()["vote_limit"].astype(np.int64)
+    shares[limited] = np.clip(
+        shares[limited], old["vote_limit"][limited] / RING_SIZE, announced.compute_shares()[limited]
+    )
+    vote_limits[limited] = old["vote_limit"][limited]
+    shape = cell_sizes.shape
+    return _build_plan(
+        plan.key, shares.reshape(shape), vote_limits.reshape(shape), cell_sizes, plan.poll_interval_s
+    )
 
 
 def continue_cohort(previous: Cohort, plan: CohortPlan) -> Cohort:
@@ -214,64 +252,6 @@ def advance_cohort(cohort: Cohort, sensor_cells: Indexes, voters: Indexes) -> Co
         used = used[sensor_cells[used] >= 0]
         used = np.sort(used[compute_invitations(cohort, used, sensor_cells[used]).remaining_rounds > 1])
     return Cohort(cohort.plan, CohortProgress(cohort.progress.round_index + 1, used.astype("<u4").tobytes()))
-
-
-def estimate_missed_share(
-    previous: Cohort,
-    previous_cells: Indexes,
-    plan: CohortPlan,
-    sensor_cells: Indexes,
-    round_count: int,
-    closes_round: bool,
-    period_ratio: float = 1.0,
-    index: "CohortIndex | None" = None,
-) -> float:
-    """Return the share of the votes that `plan` invites while their sensors still sleep as `previous` told.
-
-    The result is the maximum over windows that start with the next round and have up to `round_count` rounds.
-    `previous` and `previous_cells` describe the open round. `period_ratio` is its period over the next one's.
-    Polls are ignored, and so are newly enrolled sensors, which were given no wake. `index` is that of the
-    open round, and saves a pass over the fleet.
-    """
-    cells, sensor_cells = plan.get_cells(), sensor_cells[: len(previous_cells)]
-    cell_sizes, indexes = count_cell_sensors(sensor_cells, len(cells)), np.zeros(0, np.int64)
-    votes_per_round = int((cell_sizes * cells["rate"] * cells["vote_limit"]).sum()) / RING_SIZE
-    votes_per_round = max(votes_per_round, MIN_WINDOW_VOTES_PER_ROUND)
-
-    def compute_next_invitations(voters: Indexes) -> tuple[Cohort, Invitations]:
-        unchanged = advance_cohort(previous, previous_cells, voters) if closes_round else previous
-        return unchanged, compute_invitations(
-            continue_cohort(unchanged, plan), indexes, sensor_cells[indexes]
-        )
-
-    index = index or CohortIndex(previous.plan.key, previous_cells)
-    candidates = index.list_candidates(
-        continue_cohort(compute_next_invitations(indexes)[0], plan), round_count
-    )
-    indexes = np.union1d(candidates, np.flatnonzero(sensor_cells != previous_cells))
-    indexes = indexes[sensor_cells[indexes] >= 0]
-    _, new = compute_next_invitations(indexes[:0])
-    indexes = indexes[(new.remaining_rounds > 0) | (new.wait_rounds < round_count)]
-    is_voter = compute_invitations(previous, indexes, previous_cells[indexes]).remaining_votes > 0
-    unchanged, new = compute_next_invitations(indexes[is_voter])
-    old = compute_invitations(unchanged, indexes, previous_cells[indexes])
-    sleep_rounds = np.floor(np.where(old.remaining_votes > 0, 0, old.wait_rounds) * period_ratio)
-    sleep_rounds[previous_cells[indexes] < 0] = round_count  # A reinstated sensor's next retry is unknown.
-    rates, lengths, vote_limits = (
-        cells[name].astype(np.int64)[sensor_cells[indexes]] for name in ("rate", "length", "vote_limit")
-    )
-
-    def compute_share(window_round_count: int) -> float:
-        """An invitation's votes are spread evenly over its rounds."""
-        missed_rounds = np.minimum(sleep_rounds, window_round_count)
-        current_shares = np.minimum(1, missed_rounds / np.maximum(1, new.remaining_rounds))
-        cycle_counts, offsets = np.divmod(np.maximum(0, missed_rounds - new.wait_rounds), RING_SIZE / rates)
-        later_counts = cycle_counts + np.minimum(1, offsets / lengths)
-        missed_votes = float((new.remaining_votes * current_shares + vote_limits * later_counts).sum())
-        return missed_votes / (votes_per_round * max(window_round_count, MIN_WINDOW_ROUND_COUNT))
-
-    window_count = (round_count // MIN_WINDOW_ROUND_COUNT).bit_length() + 1
-    return max(compute_share(min(MIN_WINDOW_ROUND_COUNT << i, round_count)) for i in range(window_count))
 
 
 def split_cohort(cohort: Cohort, sensor_cells: Indexes) -> list[Cohort]:

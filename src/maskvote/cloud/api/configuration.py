@@ -17,11 +17,12 @@ def describe_configuration(state: ClusterState) -> views.Configuration:
     parameters, fleet, trusted = state.next_parameters, state.next_fleet, state.trusted
     planner = create_next_planner(state, parameters)
     is_fit_pending = fleet.strata != state.fleet.strata or not state.version.is_training
-    schedule = get_schedule(fit_next_parameters(state, parameters) if is_fit_pending else parameters, fleet)
+    fitted = fit_next_parameters(state, parameters) if is_fit_pending else parameters
+    schedule = get_schedule(fitted, fleet)
     return views.Configuration(
         round_period_s=schedule.round_period_s,
         rounds=schedule.round_count,
-        review_rounds=schedule.review_round_count,
+        review_rounds=fitted.settings.review_round_count,
         cohort_size=schedule.cohort_size,
         has_pending_change=parameters != state.parameters or fleet.epoch != state.fleet.epoch,
         plan=describe_plan(planner, schedule),

@@ -32,7 +32,6 @@ from maskvote.cloud.state.commands import (
     RecordRecovery,
     Retrain,
 )
-from maskvote.cloud.state.early_start import MAX_ADDED_SHARE
 from maskvote.cloud.state.operators import ROOT_OPERATOR, Operator
 from maskvote.cloud.state.pair_keys import add_keys
 from maskvote.cloud.state.precomputation import precompute_result
@@ -47,6 +46,7 @@ TAKEOVER_TIMEOUT_S = 2.0
 # which a command's entry and the assignments that follow it would delay.
 DEADLINE_MARGIN_S, DEADLINE_POLL_INTERVAL_S, MAX_DEADLINE_POLL_COUNT = 2.0, 0.1, 30
 MIN_DEFERRING_GATEWAY_COUNT = 32
+MAX_EARLY_CONTACT_SHARE = 0.05  # of the sensors; until then, a long first contact may start again
 
 BodyT = TypeVar("BodyT")
 
@@ -189,8 +189,7 @@ async def _commit_command(
             effective,
             now_s,
             prepared=prepared,
-            precedes_contacts=precedes_contacts,
-            cluster_time_s=node.reports.clock.get_time_s(),
+            evidence=node.get_wake_evidence(precedes_contacts),
         )
         return node.field.stages.add_comparison(change)
 
@@ -214,7 +213,7 @@ def _precedes_contacts(node: CloudNode) -> bool:
     if not (node.state.open_round.is_first_contact and node.reports.is_current):
         return False
     times_s = node.reports.contacts.get_rows()["contact_s"]
-    return int(np.count_nonzero(times_s)) <= MAX_ADDED_SHARE * len(times_s)
+    return int(np.count_nonzero(times_s)) <= MAX_EARLY_CONTACT_SHARE * len(times_s)
 
 
 def _require_release_verdict(node: CloudNode) -> None:

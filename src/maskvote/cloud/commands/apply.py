@@ -17,7 +17,7 @@ from maskvote.cloud.commands.retraining import build_start_parts
 from maskvote.cloud.commands.upgrade import finalize_upgrade
 from maskvote.cloud.field.tables import configure_alarms
 from maskvote.cloud.state import commands
-from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.command_index import build_index_parts, find_command_index
 from maskvote.cloud.state.former_assignments import record_former_assignments, removes_vote_holders
 from maskvote.cloud.state.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
@@ -25,10 +25,12 @@ from maskvote.cloud.state.pair_keys import replace_gateway_keys
 from maskvote.cloud.state.release_policy import configure_release_policy
 from maskvote.cloud.state.sites import get_sites, record_moves
 from maskvote.cloud.state.trusted_clips import change_trusted_clips
+from maskvote.cloud.state.version_change import build_version_change
+from maskvote.cloud.state.waits import WakeEvidence
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.keys import TrustAnchor
-from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
+from maskvote.protocol.registry import Topology
 
 MAX_AUDITED_NAMES = 10_000
 MAX_AUDITED_IMPORT_NAMES = 10  # An export may be imported hourly, and every command's record is permanent.
@@ -63,13 +65,9 @@ def build_command_change(
     now_s: float,
     is_restore: bool = False,
     prepared: PreparedCommand | None = None,
-    precedes_contacts: bool = False,
-    cluster_time_s: float | None = None,
+    evidence: WakeEvidence | None = None,
 ) -> Change:
-    """Raise InputError if the command is invalid in `state`; nothing has changed then.
-
-    `precedes_contacts` and `cluster_time_s` are those of `build_version_change`.
-    """
+    """Raise InputError if the command is invalid in `state`; nothing has changed then."""
     operations = get_operations(state)
     if (index := find_command_index(state, request.command_id)) is not None:
         raise RepeatedCommandError(request.command_id, index)
@@ -102,22 +100,9 @@ def build_command_change(
     if state.version.is_training and removes_vote_holders(state, parts.get("topology")):
         learning = state.learning
     if isinstance(learning, LearningState):
-        fleet = next_fleet if isinstance(next_fleet, Fleet) else None
-        parameters = next_parameters if isinstance(next_parameters, ClusterParameters) else None
-        topology = part if isinstance(part := parts.get("topology"), Topology) else None
         has_release = is_restore or isinstance(request.command, commands.Restore | commands.ApproveRelease)
-        version_parts = build_version_change(
-            state,
-            learning,
-            now_s,
-            fleet,
-            parameters=parameters,
-            topology=topology,
-            has_release=has_release,
-            precedes_contacts=precedes_contacts,
-            cluster_time_s=cluster_time_s,
-        ).parts
-        parts = {**version_parts, **parts, "learning": version_parts["learning"]}
+        change = Change(parts | {"learning": learning})
+        parts = dict(build_version_change(state, now_s, change, has_release, evidence).parts)
     parts |= build_start_parts(state, request.command, now_s)
     operations = Operations(
         _update_operators(operations.operators, operator, request.command),

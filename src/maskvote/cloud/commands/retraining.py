@@ -5,6 +5,7 @@ one cause starts one schedule, whoever leads.
 """
 
 import math
+from collections.abc import Callable
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -19,10 +20,12 @@ from maskvote.cloud.field.tables import get_calendar
 from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.state import commands
-from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.command_index import build_index_parts
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.state.release_policy import get_release_policy
+from maskvote.cloud.state.version_change import build_version_change
+from maskvote.cloud.state.waits import WakeEvidence
 from maskvote.field.night_calendar import DAY_S
 from maskvote.protocol.entries import CommandRecord, decode_record
 from maskvote.runtime.host import Host
@@ -110,15 +113,14 @@ def find_blocker(state: ClusterState) -> str:
 
 
 def build_retrain_change(
-    state: ClusterState, trigger: Trigger, now_s: float, cluster_time_s: float
+    state: ClusterState, trigger: Trigger, now_s: float, evidence: WakeEvidence
 ) -> Change:
     index, operations = state.log.next_index, state.read_part(OPERATIONS_PART, Operations)
     command_id = f"unattended:{index}"  # An operator's ID has no colon.
+    start = Change({"learning": start_schedule(state, state.trusted)})
     parts = {
-        **build_version_change(
-            state, start_schedule(state, state.trusted), now_s, cluster_time_s=cluster_time_s
-        ).parts,
-        SCHEDULE_START_PART: ScheduleStart(index, cluster_time_s, trigger.cause),
+        **build_version_change(state, now_s, start, evidence=evidence).parts,
+        SCHEDULE_START_PART: ScheduleStart(index, evidence.cluster_time_s or now_s, trigger.cause),
         **build_index_parts(
             state, replace(operations, revocation_index=operations.get_revocation_index()), command_id
         ),
@@ -136,6 +138,7 @@ class Retrainer:
         proposer: Proposer,
         clock: ClusterClock,
         field: FieldCoordinator,
+        get_wake_evidence: Callable[[], WakeEvidence],
     ) -> None:
         self._host, self._state, self._proposer, self._clock, self._field = (
             host,
@@ -144,6 +147,7 @@ class Retrainer:
             clock,
             field,
         )
+        self._get_wake_evidence = get_wake_evidence
         self._drift, self._is_proposing = "", False
 
     def describe_triggers(self) -> str:
@@ -175,7 +179,7 @@ class Retrainer:
         if (trigger := self._find_due_trigger()) is None:  # An entry has come first.
             raise NoChangeError
         return build_retrain_change(
-            state, trigger, self._host.schedule_clock.get_time_s(), self._clock.get_time_s()
+            state, trigger, self._host.schedule_clock.get_time_s(), self._get_wake_evidence()
         )
 
     def _handle_outcome(self, _: int | Exception) -> None:

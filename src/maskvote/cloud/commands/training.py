@@ -230,13 +230,11 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
         settings=msgspec.structs.replace(parameters.settings, round_count=round_count),
         is_round_count_fitted=not command.rounds and (command.is_fitted or parameters.is_round_count_fitted),
     )
-    # The period and the cohort size depend on the counts of both kinds of round, so those come first.
+    # The period and the cohort size depend on the phases, so those come first.
     parameters = fit_next_parameters(state, parameters)
     settings, period_s, cohort_size = parameters.settings, command.round_period_s, command.cohort_size
     if command.is_fitted:
-        schedule = planner.choose_valid_schedule(
-            settings.round_count, period_s, cohort_size, settings.review_round_count
-        )
+        schedule = planner.choose_valid_schedule(settings.phases, period_s, cohort_size)
         period_s, cohort_size = schedule.round_period_s, schedule.cohort_size
     parameters = msgspec.structs.replace(
         parameters,

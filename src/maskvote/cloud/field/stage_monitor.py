@@ -19,14 +19,11 @@ from maskvote.cloud.field.tables import POLICY_PART, get_alarm_policy, get_calen
 from maskvote.cloud.reports.records import Record
 from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.rounds.proposer import Proposer
-from maskvote.cloud.state.cluster_state import (
-    Change,
-    ClusterState,
-    build_version_change,
-    compute_longest_sleep_s,
-)
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.release_state import Releases
 from maskvote.cloud.state.stages import count_stages, list_sampled_sensors, widen_stage
+from maskvote.cloud.state.version_change import build_version_change
+from maskvote.cloud.state.waits import compute_longest_sleep_s
 from maskvote.field.stage_comparison import (
     COUNTS_SHAPE,
     Assessment,
@@ -56,7 +53,7 @@ def build_stage_change(state: ClusterState, verdict: StageVerdict, now_s: float)
     if verdict.decision == "deploy":
         return Change({"releases": releases.deploy_candidate(staged.candidate, index)}, stage_verdict=verdict)
     # The sample accepts only a higher number, so the deployed mask gets that of a new version.
-    parts = dict(build_version_change(state, state.learning, now_s, has_release=True).parts)
+    parts = dict(build_version_change(state, now_s, has_release=True).parts)
     number, note = state.version.number + 1, f"version {verdict.release_number} is stopped: {verdict.reason}"
     parts["releases"] = replace(releases.deploy_candidate(deployed.replace_number(number), index), note=note)
     if (policy := get_alarm_policy(state)).release_number == deployed.release.number:

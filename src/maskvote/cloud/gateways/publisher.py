@@ -21,16 +21,17 @@ from maskvote.cloud.state.assignment_cache import (
     get_encoded_assignment,
 )
 from maskvote.cloud.state.assignments import get_district_gateways, list_gateway_districts
-from maskvote.cloud.state.cluster_state import ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.invitations import (
     get_district_cohorts,
-    get_district_next_cohorts,
     get_district_review_plans,
     get_invited_sensors,
 )
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART
+from maskvote.cloud.state.version_change import build_version_change
 from maskvote.protocol.backhaul_messages import (
     GatewayState,
+    RadioUse,
     Resignation,
     RoundPreparation,
     RoundSchedule,
@@ -127,10 +128,9 @@ def get_level_diff(state: ClusterState, base_number: int) -> bytes | None:
 
 
 def _fill_planner_caches(state: ClusterState) -> None:
-    """Build a next version and discard it. A schedule's last one plans the next schedule's cohort."""
-    is_last = state.version.publication.step + 1 >= state.parameters.settings.round_count
+    """Build a next version and discard it."""
     with suppress(Exception):  # The collection reports any error that it meets too.
-        build_version_change(state, replace(state.learning, is_finished=is_last), state.version.deadline_s)
+        build_version_change(state, state.version.deadline_s)
 
 
 def precompute_round(state: ClusterState) -> bool:
@@ -207,6 +207,9 @@ class Publisher:
         """Whether the gateway has confirmed the latest version, which a paused or cut-off one has not."""
         state = self.sessions[gateway].state
         return state is not None and state.version_number == self._state.version.number
+
+    def get_radio_use(self) -> dict[int, RadioUse]:
+        return {index: session.state.radio_use for index, session in self.sessions.items() if session.state}
 
     def list_deadlines(self) -> list[Deadline | None]:
         return [session.deadline for session in self.sessions.values() if session.state is not None]
@@ -396,6 +399,7 @@ class Publisher:
             self._get_schedule(),
             kind=get_round_kind(state),
             stage=self._get_stage(),
+            replanned_number=state.open_round.replanned_number,
         )
         selected, others = self._select_step(gateways)
         if others:
@@ -479,7 +483,6 @@ class Publisher:
         )
         known_round = held.version_number if nonce is None else 0
         cohorts, review_plans = get_district_cohorts(state), get_district_review_plans(state)
-        next_cohorts = get_district_next_cohorts(state)
         teacher_key = shared.kind.teacher_number, shared.certified.key_set.generation
         update = replace(
             shared,
@@ -493,7 +496,6 @@ class Publisher:
             staged_release=None if held.staged_key == get_release_key(staged) else staged,
             teacher=None if held.review_keys.teacher == teacher_key else self._get_shortened_teacher(),
             review_plans={index: review_plans[index] for index in districts if index < len(review_plans)},
-            next_cohorts={index: next_cohorts[index] for index in districts if index < len(next_cohorts)},
         )
         # Only a new version for a gateway with no other update in transit may take another path.
         is_independent = nonce is None and not is_reassigned and session.update_sent_s is None

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from statistics import median_low
 from typing import cast
 
 import msgspec
@@ -17,20 +18,21 @@ from maskvote.cloud.commands.nodes import adopt_cloud_registry
 from maskvote.cloud.commands.restore import build_recovered_releases
 from maskvote.cloud.reports.catch_up import CatchUp
 from maskvote.cloud.reports.pending_reports import PENDING_REPORTS_PART, PendingReports, get_pending_reports
-from maskvote.cloud.restore.cohort_recovery import build_resumed_cohort_parts, describe_lost_plan
 from maskvote.cloud.restore.revocation_adoption import adopt_revocations, amend_state, select_revocations
 from maskvote.cloud.rounds.proposer import DoneCallback
 from maskvote.cloud.state import commands
-from maskvote.cloud.state.cluster_state import ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.command_index import find_command_index
 from maskvote.cloud.state.operators import CloudRegistry, Operator
 from maskvote.cloud.state.records import encode_change
+from maskvote.cloud.state.version_change import build_version_change
+from maskvote.cloud.state.waits import WakeEvidence
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.reader import LogReader
 from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.errors import InputError, StalledError
-from maskvote.protocol.backhaul_messages import CohortPosition, GatewayState, RestoreNotice
+from maskvote.protocol.backhaul_messages import GatewayState, RestoreNotice
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.incarnations import Incarnation, IncarnationRequiredError
@@ -87,9 +89,7 @@ class Recoverer:
         self._listed_gateways: Sequence[NodeRecord] = ()
         self._refused_gateways: set[str] = set()  # during the latest request
         self.request_peers: set[str] = set()  # with a session since the latest request started
-        self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
-        self.max_sleeps_s: dict[int, float] = {}  # GatewayState.max_sleep_s, by connected gateway
-        self._deadlines_s: dict[int, float] = {}  # of each position's round, on the duration clock
+        self.gateway_states: dict[int, GatewayState] = {}  # by connected gateway
 
     def submit_request(
         self,
@@ -220,12 +220,15 @@ class Recoverer:
         return find_command_index(self._state, command_id)
 
     def record_gateway_state(self, gateway: int, message: GatewayState) -> None:
-        """Only a session's first state has a position."""
-        self.max_sleeps_s[gateway] = message.max_sleep_s
-        if gateway not in self.cohort_positions:
-            position = self.cohort_positions[gateway] = message.cohort_position
-            remaining_s = 0 if position is None else position.remaining_s
-            self._deadlines_s[gateway] = self._host.duration_clock.get_time_s() + remaining_s
+        self.gateway_states[gateway] = message
+
+    def _get_wake_evidence(self, state: ClusterState) -> WakeEvidence:
+        """A gateway with an empty disk reports 0. A minority of lying gateways cannot decide the median."""
+        sleeps_s = [report.max_sleep_s for report in self.gateway_states.values() if report.max_sleep_s]
+        return WakeEvidence(
+            lost_sleep_s=median_low(sleeps_s) if sleeps_s else state.cohort.plan.max_sleep_s,
+            get_radio_use=lambda: {index: report.radio_use for index, report in self.gateway_states.items()},
+        )
 
     def _await_second_node(self, index: int, deadline_s: float, on_done: DoneCallback) -> None:
         """No ordinary ballot could recover the entry, so a second node must know that it is committed."""
@@ -264,7 +267,7 @@ class Recoverer:
         command = request.command
         pending = msgspec.structs.replace(pending, sensor_count=state.next_fleet.sensor_count)
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
-        gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
+        gateway_count = len(self._revocations.keys() | self.gateway_states.keys())
         list_index, listed = self._select_revocations(key_set, self._revocations.values(), gateway_count)
         is_partial = bool(lost) or not has_full_quorum or listed.may_lack_entry(reader.commit_index)
         adopted = adopt_revocations(state, list_index, listed, operator, self._peers, lost, is_partial)
@@ -278,12 +281,8 @@ class Recoverer:
         record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
         change = build_command_change(state, self._anchor, operator, request, now_s, True, prepared)
-        uptime_s = self._host.duration_clock.get_time_s()
-        remaining_s = {gateway: deadline_s - uptime_s for gateway, deadline_s in self._deadlines_s.items()}
-        lost_plan = describe_lost_plan(state, self.cohort_positions, self.max_sleeps_s, remaining_s)
-        version_parts = build_version_change(
-            state, state.learning, now_s, has_release=True, lost_plan=lost_plan
-        ).parts
+        evidence = self._get_wake_evidence(state)
+        version_parts = build_version_change(state, now_s, has_release=True, evidence=evidence).parts
         topology, version = change.parts["topology"], version_parts["version"]
         assert isinstance(topology, Topology) and isinstance(version, Version)
         topology = adopt_cloud_registry(topology, self._anchor, clouds)
@@ -295,7 +294,7 @@ class Recoverer:
             **version_parts,
             **build_recovered_releases(state, version.number),
         }
-        parts |= build_resumed_cohort_parts(state, self.cohort_positions) | {"topology": topology}
+        parts["topology"] = topology
         if pending.pages_hash or reader.has_part(PENDING_REPORTS_PART):
             parts[PENDING_REPORTS_PART] = pending
         return encode_change(state, replace(change, parts=parts), now_s)

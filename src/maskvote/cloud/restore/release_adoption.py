@@ -8,8 +8,9 @@ import msgspec
 from maskvote.cloud.gateways.gateway_session import GatewaySession
 from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.rounds.releaser import StaleResultError
-from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.release_state import Candidate
+from maskvote.cloud.state.version_change import build_version_change
 from maskvote.protocol.backhaul_messages import ReleaseRequest
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.registry import get_quorum_size
@@ -39,7 +40,7 @@ def _build_adoption(release: Release, has_lost_stage: bool, now_s: float, state:
     # `retrain` starts from the source, and the restored version may have unreviewed labelled rounds.
     deployed = Candidate(release, (state.find_retained_version(release.number) or release).publication)
     if has_lost_stage:
-        parts = build_version_change(state, state.learning, now_s, has_release=True).parts
+        parts = build_version_change(state, now_s, has_release=True).parts
         renumbered = deployed.replace_number(state.version.number + 1)
         return Change({**parts, "releases": releases.deploy_candidate(renumbered, state.log.next_index)})
     return Change({"releases": msgspec.structs.replace(releases, deployed=deployed, entry_indexes=indexes)})

@@ -19,14 +19,17 @@ from maskvote.cloud.gateways.transfer_estimator import TransferEstimator
 from maskvote.cloud.rounds.handover import Handover, compute_probes_hash
 from maskvote.cloud.rounds.report_pass import DistrictReport, ReportPass
 from maskvote.cloud.state.assignments import get_district_gateways, get_spare_gateways, list_idle_gateways
-from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.invitations import get_invited_sensors
 from maskvote.cloud.state.operators import OPERATIONS_PART
 from maskvote.cloud.state.review_state import (
+    REVIEW_PART,
     estimate_local_label_share,
     is_schedule_start,
     lacks_imported_labels,
 )
+from maskvote.cloud.state.version_change import build_version_change
+from maskvote.cloud.state.waits import WakeEvidence
 from maskvote.errors import StorageError
 from maskvote.protocol.backhaul_messages import (
     EarlySummaries,
@@ -81,7 +84,7 @@ class Collection:
         self._responsive_idle_gateways: set[int] = set()
         self._gateway_count = len(state.topology.list_enrolled_gateways()) - len(self._idle_gateways)
         self._invited = get_invited_sensors(state, attempt)
-        self._precedes_wakes = attempt * state.parameters.round_period_s < (state.open_round.unwoken_s or 0.0)
+        self._precedes_wakes = attempt * state.parameters.round_period_s < state.open_round.unwoken_s
         self._invited_counts: list[int] = self._invited.district_counts.tolist()
         self.is_complete = False
         self.failure: str | None = None
@@ -258,13 +261,15 @@ class Collection:
             tuple(sorted(self.current_pass.spare_signers)),
             None if state.review.teacher is None else state.review.teacher.number,
         )
-        now_s, label_share = self._host.schedule_clock.get_time_s(), None
+        parts: dict[str, object] = {"learning": learning}
         if self.measures_local_labels():
             label_share = estimate_local_label_share(turnout)
-        change = build_version_change(
-            state, learning, now_s, closes_round=True, local_label_share=label_share
+            parts[REVIEW_PART] = msgspec.structs.replace(state.review, local_label_share=label_share)
+        now_s, evidence = (
+            self._host.schedule_clock.get_time_s(),
+            WakeEvidence(get_radio_use=self._publisher.get_radio_use),
         )
-        return replace(change, round=record)
+        return build_version_change(state, now_s, Change(parts, record), evidence=evidence)
 
     def _create_pass(
         self, candidates: Mapping[int, Sequence[int]], on_stall: Callback, on_finish: Callback

@@ -17,9 +17,11 @@ from maskvote.cloud.rounds.handover import Handover, create_handover
 from maskvote.cloud.rounds.heartbeats import WRITE_DELAY_S, HeartbeatSender
 from maskvote.cloud.rounds.stalls import StallRegister
 from maskvote.cloud.state.assignments import get_district_gateways, list_gateway_districts
-from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.invitations import has_outdated_poll_interval
 from maskvote.cloud.state.review_state import start_review
+from maskvote.cloud.state.version_change import build_version_change
+from maskvote.cloud.state.waits import WakeEvidence
 from maskvote.protocol.backhaul_messages import EarlySummaries, RoundSchedule, SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.log_messages import NULL_BALLOT
@@ -168,12 +170,15 @@ class Coordinator:
             now_s, learning = self._host.schedule_clock.get_time_s(), self._state.learning
             if self._needs_review:
                 learning = start_review(self._state.parameters.settings, learning)
-            change = build_version_change(self._state, learning, now_s)
+            evidence = WakeEvidence(get_radio_use=self._publisher.get_radio_use)
+            change = build_version_change(
+                self._state, now_s, Change({"learning": learning}), evidence=evidence
+            )
             self._host.record_event("round_abandoned", round_number=self._round_number)
         elif not self._state.version.is_training and has_outdated_poll_interval(self._state):
             # The plan changes only with a version, and an idle cluster publishes no other.
             now_s = self._host.schedule_clock.get_time_s()
-            change = build_version_change(self._state, self._state.learning, now_s)
+            change = build_version_change(self._state, now_s)
         if change is not None:
             self._stop_attempt()
             self._is_proposed = True

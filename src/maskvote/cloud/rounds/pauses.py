@@ -2,7 +2,8 @@
 
 import math
 
-from maskvote.cloud.state.cluster_state import ClusterState, was_round_resumed
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.waits import was_round_resumed
 from maskvote.runtime.host import Host
 
 

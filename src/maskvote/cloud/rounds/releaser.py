@@ -11,9 +11,10 @@ import numpy as np
 from maskvote.cloud.gateways.publisher import PREPARATION_DELAY_S
 from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.rounds.stalls import StallRegister
-from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.release_state import Candidate, ReleaseJob
 from maskvote.cloud.state.stages import release_candidate
+from maskvote.cloud.state.version_change import build_version_change
 from maskvote.model.mask import compute_mask_hash
 from maskvote.protocol.entries import GateRecord, ReleaseProvenance
 from maskvote.protocol.releases import Release
@@ -63,7 +64,7 @@ def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: floa
         )
     else:
         if not releases.is_number_available(number):
-            version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
+            version_parts = build_version_change(state, now_s, has_release=True).parts
             candidate = candidate.replace_number(state.version.number + 1)
         if job.is_forced:
             releases = releases.deploy_candidate(candidate, state.log.next_index)

@@ -8,7 +8,6 @@ with the number of sensors.
 - `release_jobs`, `releases` change when a release is due, computed or approved.
 - `next_fleet`, `next_parameters` change by command.
 - `fleet`, `parameters`, `cohort_plan` change to match those, with the next version.
-- `next_cohort` changes with the versions between two schedules.
 - `archived_versions_N` change when compaction drops a version's entry.
 - `topology`, `former_assignments`, `pair_keys`, `report_keys1`, `sensor_names`, `trusted`,
   `retired_shared_clips`, `control`, `operations`, `alarm_policy`, `site_*`, `action_*` change by command, at

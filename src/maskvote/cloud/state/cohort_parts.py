@@ -5,20 +5,31 @@ from typing import NamedTuple
 
 import msgspec
 
-from maskvote.protocol.cohorts import create_planner, get_review_key, get_schedule, plan_cohort
+from maskvote.model.phases import Phase, list_remaining_phases
+from maskvote.model.public_random import derive_key
+from maskvote.protocol.cohorts import create_planner, get_phase_key, get_schedule
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
-from maskvote.training.cohort import Cohort, CohortPlan, CohortProgress, continue_cohort
+from maskvote.protocol.versions import Version
+from maskvote.training.cohort import Cohort, CohortPlan, CohortProgress, continue_cohort, limit_plan
+from maskvote.training.plan import Planner
 
 PLAN_PART, PROGRESS_PART = COHORT_PARTS = "cohort_plan", "cohort_progress"
 
 
-class StoredPlan(msgspec.Struct, frozen=True):
-    """`review_plan` replaces `plan` at `review_step`. Gateways already wake sensors for it."""
-
+class PlannedPhase(msgspec.Struct, frozen=True):
+    phase: Phase
     plan: CohortPlan
+
+
+class StoredPlan(msgspec.Struct, frozen=True):
+    """`phases` has the open round's phase, and then the later ones. Gateways wake sensors for all of them."""
+
+    phases: tuple[PlannedPhase, ...]
     inputs_digest: bytes
-    review_plan: CohortPlan | None = None
-    review_step: int = 0
+
+    @property
+    def plan(self) -> CohortPlan:
+        return self.phases[0].plan
 
 
 class CohortInputs(NamedTuple):
@@ -30,20 +41,17 @@ class CohortInputs(NamedTuple):
     step: int
 
     @property
-    def review_step(self) -> int:
-        return self.parameters.settings.round_count - self.parameters.settings.review_round_count
+    def remaining_phases(self) -> tuple[Phase, ...]:
+        return list_remaining_phases(self.parameters.settings.phases, self.step)
 
-    @property
-    def is_review(self) -> bool:
-        return self.parameters.settings.review_round_count > 0 and self.step >= self.review_step
-
-    @property
-    def precedes_review(self) -> bool:
-        return self.parameters.settings.review_round_count > 0 and self.step < self.review_step
+    def create_planner(self) -> Planner:
+        return create_planner(
+            self.parameters.settings, self.parameters.radio, self.fleet, self.topology.districts
+        )
 
     def compute_digest(self) -> bytes:
-        schedule = get_schedule(self.parameters, self.fleet)
-        inputs = schedule, self.parameters.radio, self.fleet.epoch, self.topology.districts, self.is_review
+        schedule, phase = get_schedule(self.parameters, self.fleet), self.remaining_phases[0]
+        inputs = schedule, self.parameters.radio, self.fleet.epoch, self.topology.districts, phase
         return hashlib.sha256(msgspec.msgpack.encode(inputs)).digest()
 
 
@@ -58,32 +66,46 @@ class CohortParts(NamedTuple):
     def get_parts(self) -> dict[str, object]:
         return {PLAN_PART: self.stored, PROGRESS_PART: self.progress}
 
-
-def plan_cohort_parts(inputs: CohortInputs, key_index: int, previous: Cohort | None = None) -> CohortParts:
-    """Plan a new schedule, or the rest of the one that `previous` belongs to."""
-    parameters, fleet, districts = inputs.parameters, inputs.fleet, inputs.topology.districts
-    cohort = plan_cohort(parameters, fleet, districts, key_index, inputs.is_review)
-    if previous is not None:
-        cohort = continue_cohort(previous, cohort.plan)
-    review_plan = None
-    if inputs.precedes_review:
-        planner = create_planner(parameters.settings, parameters.radio, fleet, districts)
-        review_plan = planner.build_cohort(
-            get_schedule(parameters, fleet), get_review_key(cohort.plan.key), True
-        ).plan
-    return CohortParts(
-        StoredPlan(cohort.plan, inputs.compute_digest(), review_plan, inputs.review_step), cohort.progress
-    )
+    def find_announced_cohort(self, phase: Phase, step: int) -> Cohort | None:
+        """Return the cohort by which gateways have given wakes for `phase`, which remains at `step`."""
+        first, *later = self.stored.phases
+        is_open = phase.start_step <= step
+        for planned in later:
+            if planned.phase.kind == phase.kind and (not is_open or planned.phase.start_step == step):
+                return Cohort(planned.plan)
+        return self.cohort if is_open and first.phase.kind == phase.kind else None
 
 
-def find_announced_cohort(stored: StoredPlan, inputs: CohortInputs) -> Cohort | None:
-    """Return the cohort of `review_plan`, if the review starts at the step for which it was announced."""
-    is_due = inputs.is_review and inputs.step == stored.review_step
-    return Cohort(stored.review_plan) if stored.review_plan is not None and is_due else None
+def plan_cohort_parts(inputs: CohortInputs, key_index: int) -> CohortParts:
+    """Plan a new schedule. `key_index` selects the order of its invitations."""
+    planner, schedule = inputs.create_planner(), get_schedule(inputs.parameters, inputs.fleet)
+    key, phases = derive_key(inputs.parameters.cohort_seed, key_index), []
+    for phase in inputs.remaining_phases:
+        key = get_phase_key(key, phase.kind)
+        phases.append(PlannedPhase(phase, planner.build_cohort(schedule, key, phase).plan))
+    return CohortParts(StoredPlan(tuple(phases), inputs.compute_digest()), CohortProgress())
 
 
-def update_cohort_parts(current: CohortParts, inputs: CohortInputs) -> CohortParts:
-    """Return the parts for a later round of the schedule. `current` already has that round's progress."""
-    if inputs.compute_digest() == current.stored.inputs_digest:
+def update_cohort_parts(
+    current: CohortParts, inputs: CohortInputs, version: Version, is_replanned: bool = False
+) -> CohortParts:
+    """Return the parts for the round of `version`, whose progress `current` already has.
+
+    Unless `is_replanned`, no sleeping sensor's cell is invited sooner than the gateways have announced.
+    """
+    if not is_replanned and inputs.compute_digest() == current.stored.inputs_digest:
         return current
-    return plan_cohort_parts(inputs, 0, find_announced_cohort(current.stored, inputs) or current.cohort)
+    keeps_wakes = version.is_training and not (is_replanned or version.invites_everyone)
+    planner, schedule = inputs.create_planner(), get_schedule(inputs.parameters, inputs.fleet)
+    phases: list[PlannedPhase] = []
+    for phase in inputs.remaining_phases:
+        key = get_phase_key(phases[-1].plan.key, phase.kind) if phases else 0
+        plan = planner.build_cohort(schedule, key, phase).plan
+        announced = current.find_announced_cohort(phase, inputs.step)
+        if keeps_wakes and announced is not None:
+            plan = limit_plan(plan, announced.plan, planner.get_cell_sizes(phase.kind))
+        if not phases:
+            cohort = continue_cohort(announced or current.cohort, plan)
+            plan, progress = cohort.plan, cohort.progress
+        phases.append(PlannedPhase(phase, plan))
+    return CohortParts(StoredPlan(tuple(phases), inputs.compute_digest()), progress)

@@ -1,8 +1,5 @@
 """The open round's invited sensors, and the cohort of the round that an entry opens."""
 
-from typing import TypeVar
-
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,10 +14,7 @@ from maskvote.cloud.state.cohort_parts import (
     plan_cohort_parts,
     update_cohort_parts,
 )
-from maskvote.cloud.state.early_start import NEXT_COHORT_PART
 from maskvote.protocol.bitmaps import decode_bitmap
-from maskvote.protocol.cohorts import create_planner
-from maskvote.protocol.next_cohort import NextCohort
 from maskvote.training.cohort import (
     STRATUM_COUNT,
     Cohort,
@@ -31,8 +25,6 @@ from maskvote.training.cohort import (
 )
 
 _INVITATION_PARTS = (*COHORT_PARTS, "fleet", "topology")
-
-PartT = TypeVar("PartT")
 
 
 class InvitedSensors:
@@ -54,8 +46,7 @@ class InvitedSensors:
 def get_invited_sensors(state: ClusterState, attempt: int) -> InvitedSensors:
     cache: dict[int, InvitedSensors] = state.compute_cached("invited_sensors", _INVITATION_PARTS, dict)
     if (extension := count_extension_rounds(attempt, state.cohort.plan.extension_step)) not in cache:
-        index = state.get_cohort_index(state.cohort.plan.key)
-        cache[extension] = InvitedSensors(state, index.list_invited(state.cohort, attempt))
+        cache[extension] = InvitedSensors(state, state.cohort_index.list_invited(state.cohort, attempt))
     return cache[extension]
 
 
@@ -70,55 +61,35 @@ def get_district_cohorts(state: ClusterState) -> list[Cohort]:
 
 
 def get_district_review_plans(state: ClusterState) -> list[CohortPlan]:
-    """Return each district's part of the plan of the later review rounds. The list is empty without any."""
+    """Return each district's part of the next phase's plan. The list is empty in the last phase."""
 
     def split_districts() -> list[CohortPlan]:
-        plan = state.read_part(PLAN_PART, StoredPlan).review_plan
-        return [] if plan is None else [part.plan for part in split_cohort(Cohort(plan), state.sensor_cells)]
+        later = state.cohort_parts.stored.phases[1:]
+        return (
+            [part.plan for part in split_cohort(Cohort(later[0].plan), state.sensor_cells)] if later else []
+        )
 
     return state.compute_cached("district_review_plans", [PLAN_PART], split_districts)
 
 
-def get_district_next_cohorts(state: ClusterState) -> list[NextCohort]:
-    """Return each district's part of `state.next_cohort`. The list is empty without one."""
-    if (cohort := state.next_cohort) is None:
-        return []
-
-    def split_districts() -> list[NextCohort]:
-        parts = zip(*(split_cohort(Cohort(plan), state.sensor_cells) for plan in cohort.plans), strict=True)
-        return [msgspec.structs.replace(cohort, plans=(first.plan, second.plan)) for first, second in parts]
-
-    return state.compute_cached("district_next_cohorts", [NEXT_COHORT_PART], split_districts)
-
-
 def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]:
     """Return the cohort's parts after `change`. They change only together with the version."""
-
-    def get_next_part(name: str, current: PartT) -> PartT:
-        part = change.parts.get(name, current)
-        part = msgspec.msgpack.decode(part, type=type(current)) if isinstance(part, bytes) else part
-        assert isinstance(part, type(current))
-        return part
-
     if "version" not in change.parts:
         return {}
-    stored = get_next_part(PLAN_PART, state.read_part(PLAN_PART, StoredPlan))
-    cohort = Cohort(stored.plan, get_next_part(PROGRESS_PART, state.cohort.progress))
-    version = get_next_part("version", state.version)
+    stored, cohort = state.cohort_parts.stored, state.cohort
+    version = change.get_part("version", state.version)
     if change.round is not None:
         cohort = advance_cohort(cohort, state.sensor_cells, decode_bitmap(change.round.counted))
     inputs = CohortInputs(
-        get_next_part("parameters", state.parameters),
-        get_next_part("fleet", state.fleet),
-        get_next_part("topology", state.topology),
+        change.get_part("parameters", state.parameters),
+        change.get_part("fleet", state.fleet),
+        change.get_part("topology", state.topology),
         version.publication.step,
     )
-    # Only a schedule that starts on an idle fleet gets a new order, since sleeping sensors follow the old
-    # one.
     if version.is_training and not state.version.is_training:
-        key_index = get_next_part("open_round", state.open_round).key_index or version.number
-        return plan_cohort_parts(inputs, key_index).get_parts()
-    updated = update_cohort_parts(CohortParts(stored, cohort.progress), inputs)
+        return plan_cohort_parts(inputs, version.number).get_parts()
+    is_replanned = change.get_part("open_round", state.open_round).replanned_number == version.number
+    updated = update_cohort_parts(CohortParts(stored, cohort.progress), inputs, version, is_replanned)
     return {PROGRESS_PART: cohort.progress} if updated.stored is stored else updated.get_parts()
 
 
@@ -130,10 +101,8 @@ def has_outdated_poll_interval(state: ClusterState) -> bool:
         inputs = CohortInputs(parameters, fleet, state.topology, state.version.publication.step)
         if inputs.compute_digest() == stored.inputs_digest:  # A new version would keep this plan.
             return False
-        planner = create_planner(parameters.settings, parameters.radio, fleet, state.topology.districts)
-        return stored.plan.poll_interval_s < planner.rollout.compute_poll_interval_s(
-            parameters.round_period_s
-        )
+        interval_s = inputs.create_planner().rollout.compute_poll_interval_s(parameters.round_period_s)
+        return stored.plan.poll_interval_s < interval_s
 
     part_names = [PLAN_PART, "parameters", "fleet", "topology", "version"]
     return state.compute_cached("has_outdated_poll_interval", part_names, compare_intervals)

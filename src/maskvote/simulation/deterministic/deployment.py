@@ -9,10 +9,10 @@ import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from maskvote.cloud.state.cluster_state import build_genesis_content
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, RadioBudget
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, list_key_requests
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, build_report_key_request
+from maskvote.cloud.state.version_change import build_genesis_content
 from maskvote.consensus.genesis import create_genesis
 from maskvote.model.clips import LabelledClips
 from maskvote.model.features import FEATURE_COUNT

@@ -8,6 +8,7 @@ from typing import Any, get_args
 import msgspec
 
 from maskvote.cloud.node import CloudNode
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.cohort_parts import COHORT_PARTS
 from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.outcomes import PENDING_TABLE
@@ -30,6 +31,10 @@ LEADER_CHECKPOINT_EXTRA_DELAY_S = 1.0
 CHECKPOINT_PARTS = ("parameters", "trusted", "topology", "fleet", "next_fleet", "learning", *COHORT_PARTS)
 
 
+def _get_plan_key(state: ClusterState) -> tuple[bytes, int]:
+    return state.log.get_part_hash("parameters"), state.open_round.replanned_number
+
+
 class NodeRecorder:
     """Use `record_event` as ShellHooks.observer and `attach_node` as ShellHooks.on_start."""
 
@@ -38,7 +43,7 @@ class NodeRecorder:
         self._cloud: CloudNode | None = None
         self._start_index = 0  # A kill may have preceded the checkpoint of the last round before it.
         self._unwritten_parts: dict[int, bytes] = {}  # by entry index
-        self._parameters_hash = b""  # as of the last StateCheckpoint, or of the node's start
+        self._plan_key = b"", 0  # as of the last StateCheckpoint, or of the node's start
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
         """Record what the disk holds: a kill between a sync and its events loses those events."""
@@ -58,9 +63,7 @@ class NodeRecorder:
                 self.writer.append_record(VotesUncounted(time.time(), votes))
             return
         self._cloud = node
-        self._parameters_hash = (
-            node.log.get_part_hash("parameters") if node.log.has_part("parameters") else b""
-        )
+        self._plan_key = _get_plan_key(node.state) if node.log.has_part("parameters") else (b"", 0)
         self._start_index = index = node.log.commit_index
         self.writer.append_record(DiskContents(time.time(), index, [], compute_arithmetic_fingerprint()))
         node.host.record_event("entry_committed", index=index, record=node.log.get_record(index))
@@ -88,9 +91,9 @@ class NodeRecorder:
         if entry is None:
             return
         is_command = entry.round is None and bool(entry.version or entry.command)
-        # A round's entry adopts the parameters that an earlier command has configured.
-        if is_command or (entry.round and log.get_part_hash("parameters") != self._parameters_hash):
-            self._parameters_hash = log.get_part_hash("parameters")
+        # A round's entry adopts the parameters that an earlier command has configured, and may replan.
+        if is_command or (entry.round and _get_plan_key(self._cloud.state) != self._plan_key):
+            self._plan_key = _get_plan_key(self._cloud.state)
             parts = {name: log.get_part(name) for name in CHECKPOINT_PARTS}
             self.writer.append_record(
                 StateCheckpoint(time.time(), index, log.get_record(index) or b"", parts)

@@ -65,7 +65,7 @@ def _advance_registry(registry: Registry, version: Version, record: RoundRecord)
     inputs = CohortInputs(
         registry.parameters, registry.next_fleet, registry.topology, version.publication.step
     )
-    parts = update_cohort_parts(registry.cohort_parts._replace(progress=cohort.progress), inputs)
+    parts = update_cohort_parts(registry.cohort_parts._replace(progress=cohort.progress), inputs, version)
     return replace(registry, fleet=registry.next_fleet, cohort_parts=parts)
 
 
