@@ -103,6 +103,9 @@ class RadioTable(Table, frozen=True, kw_only=True):
     slow_share: Share = 0.0
     reply_delay_s: Annotated[float, Meta(ge=0, le=60)] = 0.0
     clock_drift_ppm: Annotated[float, Meta(ge=0, le=1000)] = 20.0
+    jammed_share: Share = 0.0
+    jammed_header_share: Share = 0.0
+    forged_signal_share: Share = 0.0
 
     def count_broadcast_channels(self) -> int:
         """Broadcasts use the channels from 0 on."""

@@ -2,11 +2,13 @@
 
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
+from maskvote.simulation.history.records import HEADER_SIZE_BYTES
 from maskvote.simulation.radio.channel import BroadcastFrame, Channel
 from maskvote.simulation.radio.event_queue import Event, SensorClock
+from maskvote.simulation.radio.interference import FORGERY_DURATION_S, iterate_forged_frames
 from maskvote.simulation.radio.medium import Lane
 from maskvote.simulation.radio.transceiver import CARRIER_SENSE_BITS
 from maskvote.simulation.scenario import RadioTable
@@ -26,6 +28,7 @@ class BroadcastReceiver:
         "_channel",
         "_clock",
         "_event",
+        "_forgery_end_s",
         "_lane",
         "_last_frame_s",
         "_on_frame",
@@ -39,6 +42,7 @@ class BroadcastReceiver:
         self._channel: Channel | None = None
         self._event: Event | None = None
         self._last_frame_s, self._was_lost = -math.inf, False
+        self._forgery_end_s = -math.inf
 
     def start_listening(self, gateway_index: int, on_frame: Callable[[bytes], None]) -> None:
         medium = self._lane.medium
@@ -47,6 +51,9 @@ class BroadcastReceiver:
         if self._channel is None:
             self._clock.suspend(partial(self.start_listening, gateway_index, on_frame))
             medium.suspended_clocks.append(self._clock)
+        elif self._start_s < self._forgery_end_s:
+            max_datagram_bytes = medium.environment.radio.max_datagram_bytes
+            self._await_forgery(iterate_forged_frames(medium.rng, gateway_index, max_datagram_bytes))
         else:
             self._await_frame(self._start_s)
 
@@ -62,8 +69,23 @@ class BroadcastReceiver:
         self._clock.call_later(duration_s, partial(self._end_sample, channel, start_s, on_result))
 
     def _end_sample(self, channel: Channel, start_s: float, on_result: Callable[[bool], None]) -> None:
-        middle_s = (start_s + self._clock.get_time_s()) / 2
+        medium, middle_s = self._lane.medium, (start_s + self._clock.get_time_s()) / 2
+        if (share := medium.environment.radio.forged_signal_share) and medium.rng.random() < share:
+            self._forgery_end_s = start_s + FORGERY_DURATION_S
+            return on_result(True)
         on_result(channel.is_gateway_sending(middle_s) and not self._draw_loss(start_s))
+
+    def _await_forgery(self, frames: Iterator[bytes]) -> None:
+        """The forger is nearer than the gateway, so its frames replace all others."""
+        data, bits_per_second = next(frames), self._lane.medium.environment.radio.bits_per_second
+
+        def receive_forgery() -> None:
+            self._await_forgery(frames)
+            self._on_frame(data)
+
+        self._event = self._clock.call_later(
+            8 * (len(data) + HEADER_SIZE_BYTES) / bits_per_second, receive_forgery
+        )
 
     def _draw_loss(self, time_s: float) -> bool:
         medium, elapsed_s = self._lane.medium, abs(time_s - self._last_frame_s)

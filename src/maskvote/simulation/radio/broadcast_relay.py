@@ -22,13 +22,11 @@ from maskvote.simulation.radio.relay import Exchange, GatewayRelay, Request
 _PREFIX, _HEADER_SIZE_BYTES = b"\0\1", 5
 _QUERY = struct.Struct("<2s3xddI")  # the prefix, the windows' interval, and the page's offset
 PAGE_SIZE_BYTES = 60000
-RETAINED_WINDOW_COUNT = 16  # for the other medium, which runs the same period later
 
 
 class Window(msgspec.Struct, frozen=True, array_like=True):
     """`is_new` is true for the first medium that gets the window, which meters it."""
 
-    start_s: float
     frames: list[TimedFrame]
     is_new: bool
 
@@ -39,7 +37,7 @@ class WindowServer:
     def __init__(self, intake: VoteIntake, clock: LogicalClock) -> None:
         self._host, self._windows, self._clock = intake.host, intake.broadcast_windows, clock
         self._builder = FrameSource(intake)
-        self._sent: deque[Window] = deque(maxlen=RETAINED_WINDOW_COUNT)
+        self._sent: deque[Window] = deque()  # for the other medium, which runs the same period later
         self._answer = b""
         self._windows.on_change = self._publish_next_start
         self._publish_next_start()
@@ -50,11 +48,13 @@ class WindowServer:
             return False
         _, start_s, end_s, offset = _QUERY.unpack(data)
         if offset == 0:
+            while self._sent and self._sent[0].frames[-1].time_s < get_shared_state().time_s[0]:
+                self._sent.popleft()
             windows = [window for window in self._sent if window.frames[-1].time_s >= start_s]
             while (window_s := self._builder.get_next_start_s()) <= end_s:
                 if frames := self._transmit_window(window_s):
-                    windows.append(Window(window_s, frames, True))
-                    self._sent.append(Window(window_s, frames, False))
+                    windows.append(Window(frames, True))
+                    self._sent.append(Window(frames, False))
                     get_shared_state().window_ends_s[self._windows.gateway_index] = frames[-1].time_s
             self._answer = msgspec.msgpack.encode(windows)
             self._publish_next_start()

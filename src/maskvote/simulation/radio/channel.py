@@ -5,6 +5,8 @@ import random
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
+from maskvote.simulation.radio.interference import Jammers
+
 
 class Transmission(NamedTuple):
     start_s: float
@@ -24,8 +26,8 @@ class Channel:
     random: half of it is the gateway's, which a sensor senses, and the other half collides.
     """
 
-    def __init__(self, rng: random.Random) -> None:
-        self._rng = rng
+    def __init__(self, rng: random.Random, jammers: Jammers | None = None) -> None:
+        self._rng, self._jammers = rng, jammers
         self._transmissions: list[Transmission] = []
         self._max_duration_s = self.background_load = 0.0
         self._broadcasts: list[BroadcastFrame] = []
@@ -40,9 +42,9 @@ class Channel:
     def add_window(self, frames: Iterable[tuple[float, float, bytes]]) -> None:
         """Each frame has its start, its duration and its data."""
         for start_s, duration_s, data in frames:
-            bisect.insort(
-                self._broadcasts, BroadcastFrame(self.add_transmission(start_s, duration_s, True), data)
-            )
+            transmission = self.add_transmission(start_s, duration_s, True)
+            if self._jammers is None or not self._jammers.destroys_broadcast(start_s, data):
+                bisect.insort(self._broadcasts, BroadcastFrame(transmission, data))
         listeners, self.idle_listeners = self.idle_listeners, {}
         for await_frame in listeners.values():
             await_frame()
@@ -52,12 +54,16 @@ class Channel:
         return self._broadcasts[index] if index < len(self._broadcasts) else None
 
     def is_gateway_sending(self, time_s: float) -> bool:
-        """Sensors are below ground, so they hear their gateway but not each other."""
+        """Sensors are below ground, so they hear their gateway but not each other. Noise is a carrier too."""
+        if self._jammers is not None and self._jammers.has_noise(time_s):
+            return True
         overlaps = self._iterate_overlaps(time_s, time_s)
         return any(other.is_downlink for other in overlaps) or self._draw_interference()
 
     def has_collided(self, transmission: Transmission) -> bool:
         """There is no capture effect: any overlap destroys both datagrams."""
+        if self._jammers is not None and self._jammers.has_noise_during(*transmission[:2]):
+            return True
         overlaps = self._iterate_overlaps(transmission.start_s, transmission.end_s)
         if any(other is not transmission for other in overlaps):
             return True

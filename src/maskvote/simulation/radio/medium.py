@@ -12,6 +12,7 @@ from maskvote.simulation.history.records import HEADER_SIZE_BYTES
 from maskvote.simulation.radio.broadcast_relay import fetch_windows
 from maskvote.simulation.radio.channel import Channel
 from maskvote.simulation.radio.event_queue import EventQueue, SensorClock
+from maskvote.simulation.radio.interference import Jammers
 from maskvote.simulation.radio.relay import Exchange, GatewayRelay
 from maskvote.simulation.scenario import RadioTable
 
@@ -74,7 +75,7 @@ class Medium:
         self._remote_gateways = {
             gateways[-1] for gateways in district_gateways.values()
         } - self._local_gateways
-        self._window_starts_s: dict[int, float] = {}  # by gateway, of the last window on its channels
+        self._window_ends_s: dict[int, float] = {}  # by gateway, of the last frame on its channels
 
     def get_lane(self, district: int, sensor_index: int) -> Lane:
         key = district, sensor_index % self.environment.radio.channel_count
@@ -88,7 +89,10 @@ class Medium:
         if (gateway_index in self._local_gateways) == self._is_remote_run:
             return None
         if (channel := self._channels.get((gateway_index, channel_index))) is None:
-            channel = self._channels[gateway_index, channel_index] = Channel(self.rng)
+            radio, seed = self.environment.radio, self.environment.seed
+            is_jammed = radio.jammed_share or radio.jammed_header_share
+            channel = Channel(self.rng, Jammers(radio, seed, gateway_index) if is_jammed else None)
+            self._channels[gateway_index, channel_index] = channel
         if self._is_remote_run:
             channel.background_load = self.environment.shared.channel_loads[gateway_index]
         return channel
@@ -100,8 +104,11 @@ class Medium:
         if is_remote_run:
             senders = self._remote_gateways.copy() if self.suspended_clocks else set()
             for gateway_index in sorted(senders):  # Their own media have started the earlier windows.
-                if self.environment.shared.window_ends_s[gateway_index] >= start_s:
-                    await self._add_windows(gateway_index, start_s, start_s)
+                unknown_s = max(
+                    start_s, self._window_ends_s.get(gateway_index, -math.inf) + ROUNDING_MARGIN_S
+                )
+                if self.environment.shared.window_ends_s[gateway_index] >= unknown_s:
+                    await self._add_windows(gateway_index, unknown_s, start_s)
         while self.suspended_clocks:
             self.suspended_clocks.pop().resume()
         for channel in self._channels.values():
@@ -139,9 +146,7 @@ class Medium:
             if window.is_new:
                 rows = [(gateway_index, time_s, len(data)) for time_s, data in window.frames]
                 environment.rows["transmissions"].extend(rows * radio.count_broadcast_channels())
-            elif window.start_s <= self._window_starts_s.get(gateway_index, -math.inf):
-                continue
-            self._window_starts_s[gateway_index], byte_s = window.start_s, 8 / radio.bits_per_second
+            self._window_ends_s[gateway_index], byte_s = window.frames[-1].time_s, 8 / radio.bits_per_second
             frames = [
                 (time_s, max(0.0, byte_s * (len(data) + HEADER_SIZE_BYTES) - ROUNDING_MARGIN_S), data)
                 for time_s, data in window.frames
