@@ -39,11 +39,16 @@ def deploy_release(sensor, hour):
     return sensor.process._agent.release.number
 
 
-@pytest.mark.parametrize("is_moved", [False, True])
-def test_clips_count_once_after_their_features_are_rounded_differently(tmp_path, monkeypatch, is_moved):
-    """A change of permissions decodes a file again, here as another processor would."""
+@pytest.mark.parametrize(("is_moved", "has_hashes"), [(False, True), (True, True), (False, False)])
+def test_clips_count_once_after_their_features_are_rounded_differently(
+    tmp_path, monkeypatch, is_moved, has_hashes
+):
+    """A change of permissions decodes a file again, here as another processor would. 0.5.0 had no hashes."""
     sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
-    sensor.run_nights(["QLL"], wake_hour=9)
+    with monkeypatch.context() as patch:
+        if not has_hashes:
+            patch.setattr(local_clips, "_read_file_hash", lambda _: b"")
+        sensor.run_nights(["QLL"], wake_hour=9)
     analyze_file = local_clips.analyze_file
 
     def analyze_with_other_rounding(*arguments):

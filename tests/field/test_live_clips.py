@@ -149,6 +149,7 @@ def test_an_import_takes_old_files_out_of_the_night_of_their_scan(tmp_path, monk
     for hour in (31, 32):
         sensor.run_wake(hour, hour + 1)
     assert count_clips_by_night(sensor, 33) == {get_night(convert_hour(2)): 1}
+    assert "3 live clips have been imported, and no longer count for alarms" in caplog.text
     expected = {get_night(convert_hour(hour)): 1 for hour in (-238, -214, -190, 2)}
     assert count_clips_by_night(sensor, 33, is_for_alarms=False) == expected
 

@@ -33,6 +33,8 @@ from maskvote.provisioning.deployment import build_districts
 from maskvote.recordings import manifests, tables
 from maskvote.recordings.audio import load_clip_features
 from maskvote.recordings.label_files import read_label_file
+from maskvote.sensor import stamp_files
+from maskvote.sensor.boot_clock import read_boot_id
 from maskvote.sensor.config import ENROLLMENT_FORMAT, SensorConfig, load_enrollment
 from maskvote.simulation.deterministic.deployment import ANCHOR, create_deployment
 from maskvote.simulation.history import files, records
@@ -229,6 +231,21 @@ def check_config(data):
                 assert "\0" not in str(value)
 
 
+def check_stamp(data):
+    """A stamp has at most one meaning, and an import stamp with a hash survives its encoding."""
+    imported, time_s = stamp_files.parse_import_stamp(data), stamp_files.parse_capture_time_s(data)
+    is_capture = stamp_files.is_capture_stamp(data)
+    assert not (imported and is_capture) and (is_capture or time_s is None)
+    if imported and imported.file_hash:
+        assert stamp_files.parse_import_stamp(imported.encode()) == imported
+    assert (stamp_files.compute_capture_age_s(data, 100.0) or 0) <= 100
+
+
+def build_stamp_seeds():
+    imported = b"import alarms\n" + b"0f" * 32 + b"\n1900000000\n"
+    return [imported, b"2031-03-02T02:15:00+01:00\n", read_boot_id() + b"\n12.50 40.00\n"]
+
+
 def check_scenario(data):
     with suppress(InputError):
         resolve_scenario(read_scenario(write_file("scenario.toml", data), None))
@@ -251,5 +268,6 @@ TARGETS = {
     "backup": Target(check_backup, lambda: MUTATION_SEEDS, 16),
     "history": Target(check_history, lambda: encode_examples(records.AnyRecord), 1024),
     "config": Target(check_config, lambda: [text.encode() for text in CONFIG_SEEDS]),
+    "stamp": Target(check_stamp, build_stamp_seeds, stamp_files.MAX_STAMP_SIZE_BYTES),
     "scenario": Target(check_scenario, build_scenario_seeds, 1024),
 }

@@ -35,6 +35,7 @@ from maskvote.sensor.clip_dates import (
     ScanClocks,
     can_import,
     date_import,
+    is_backdated,
     log_new_records,
     read_clock_s,
 )
@@ -282,7 +283,7 @@ class ClipHistory:
             index_record(key)
         is_first = journal.last_scan == UNKNOWN_STAMP and not records
         clocks = ScanClocks(self._host, journal, is_first, self.import_offset_s)
-        now, added, kept_date_count = clocks.stamp, list[ClipRecord](), 0
+        now, added, kept_date_count, withdrawn_count = clocks.stamp, list[ClipRecord](), 0, 0
         scan_age_s = 60 * (now.minutes - journal.last_scan.minutes)
         is_scan_recent = now.boot == journal.last_scan.boot and scan_age_s <= MAX_WRITE_PAUSE_S
         # Stamped files come first, so that their unstamped copies take their dates.
@@ -317,6 +318,9 @@ class ClipHistory:
                 kept_date_count += abs(file.time_s - original.arrival.time_s) > MAX_FILE_DELAY_S
             if imported is not None:
                 replaced_numbers.add(self._get_batch_number(original))
+                withdrawn_count += (
+                    is_backdated(original.arrival) and imported.arrival.source == BatchSource.IMPORT
+                )
                 for other in copies.pop(original.recording_id):
                     if other in records and records[other].recording_id == original.recording_id:
                         save_record(other, replace(imported, file=records[other].file))
@@ -326,6 +330,10 @@ class ClipHistory:
         log_new_records(added, read_clock_s(self._host))
         if kept_date_count:
             logger.warning(KEPT_DATES_WARNING, kept_date_count)
+        if withdrawn_count:
+            logger.warning(
+                "%d live clips have been imported, and no longer count for alarms", withdrawn_count
+            )
 
     def _withdraw_batches(self, numbers: set[int]) -> None:
         """A batch cannot lose single clips, so it loses its scores, and its other clips get new batches."""
