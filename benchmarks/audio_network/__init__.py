@@ -1,0 +1,1 @@
+"""A pipe network on synthesized audio, to evaluate alarm and dispatch rules (journal/audio-network.md)."""
