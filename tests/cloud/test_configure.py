@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.cloud.state.review_state import REVIEW_PART, ReviewState
@@ -141,3 +142,19 @@ def test_the_common_channel_is_stored_only_once_it_is_configured():
     assert b"has_common_channel" not in msgspec.msgpack.encode(cluster.state.next_parameters.radio)
     cluster.run_command(commands.Configure(has_common_channel=True))
     assert replace(cluster.state.next_parameters.radio, channel_count=5).broadcast_copy_count == 1
+
+
+def test_check_interval_reaches_the_gateways_and_is_refused_where_it_gives_no_signal():
+    cluster = Cluster()
+    with pytest.raises(InputError, match="--check-interval-s 3600 gives no wake-up signal"):
+        cluster.run_command(commands.Configure(check_interval_s=3600))
+    command = commands.Configure(
+        broadcast_address="239.0.0.1:5683", poll_interval_s=20000.0, check_interval_s=3600
+    )
+    cluster.run_command(command, is_immediate=True)
+    cluster.scheduler.run_for(1)
+    assert {gateway.node.intake.parameters.radio.check_interval_s for gateway in cluster.gateways} == {3600}
+    configuration = describe_configuration(cluster.state)
+    assert configuration.check_interval_s == 3600 and "if 98% listen for the signal" in configuration.plan
+    cluster.run_command(commands.Configure(check_interval_s=0), is_immediate=True)
+    assert describe_configuration(cluster.state).check_interval_s is None

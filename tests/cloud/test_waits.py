@@ -116,6 +116,27 @@ def test_a_third_of_the_sensors_suffices_once_all_have_woken():
     assert divisors == {2, 3}
 
 
+def plan_retrain(radio_use, check_interval_s=7200):
+    """Return the first round after `retrain`, if sensors check every 7,200 s and sleep for 40,000 s."""
+    state = create_idle_cluster(0).state
+    radio = RadioSettings(broadcast_address="239.0.0.1:5683", poll_interval_s=36000.0)
+    parts = {
+        "parameters": replace(state.parameters, radio=radio),
+        "next_parameters": replace(
+            state.parameters, radio=replace(radio, configured_check_interval_s=check_interval_s)
+        ),
+        "open_round": replace(state.open_round, earlier_sleep_s=40000.0),
+    }
+    state, evidence = amend_state(state, parts), WakeEvidence(get_radio_use=lambda: radio_use)
+    start, now_s = Change({"learning": start_schedule(state, state.trusted)}), state.version.deadline_s - 2.0
+    return build_version_change(state, now_s, start, evidence=evidence).parts["open_round"]
+
+
+def test_the_version_that_changes_the_check_interval_waits_for_the_polls():
+    radio_use = dict.fromkeys(range(3), RadioUse(listener_count=120))
+    assert plan_retrain(radio_use, check_interval_s=3600).wait_s == pytest.approx(40000.0)
+
+
 @pytest.mark.parametrize(
     ("listener_counts", "poller_counts", "is_short"),
     [
@@ -130,19 +151,12 @@ def test_a_third_of_the_sensors_suffices_once_all_have_woken():
 def test_retrain_waits_only_for_the_signal_if_nearly_all_sensors_listen(
     listener_counts, poller_counts, is_short
 ):
-    state = create_idle_cluster(0).state
-    radio = RadioSettings(broadcast_address="239.0.0.1:5683", poll_interval_s=36000.0)
-    parameters = replace(state.parameters, radio=radio)
-    idle = replace(state.open_round, earlier_sleep_s=40000.0)
-    state = amend_state(state, {"parameters": parameters, "next_parameters": parameters, "open_round": idle})
     radio_use = {
         gateway: RadioUse(listener_count=listener_count, poller_count=poller_count)
         for gateway, (listener_count, poller_count) in enumerate(
             zip(listener_counts, poller_counts, strict=True)
         )
     }
-    start, now_s = Change({"learning": start_schedule(state, state.trusted)}), state.version.deadline_s - 2.0
-    change = build_version_change(state, now_s, start, evidence=WakeEvidence(get_radio_use=lambda: radio_use))
-    open_round = change.parts["open_round"]
-    assert (open_round.wait_s < 1.2 * radio.check_interval_s) == is_short
+    open_round = plan_retrain(radio_use)
+    assert (open_round.wait_s < 1.2 * 7200) == is_short
     assert open_round.wait_s + open_round.unwoken_s == pytest.approx(40000.0)

@@ -70,6 +70,14 @@ def run_configure_command(
     poll_interval_s: Annotated[
         float | None, typer.Option(help="Seconds between an idle sensor's polls. 0: fit the fleet.")
     ] = None,
+    check_interval_s: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            max=int(MAX_POLL_INTERVAL_S),
+            help="Seconds between checks for the wake-up signal. 0: no signal.",
+        ),
+    ] = None,
 ) -> None:
     """Change the schedule, cohort, radio, releases, retraining or alarms. Without options, show them."""
     from maskvote.cloud.api.views import Configuration
@@ -102,9 +110,11 @@ def run_configure_command(
         retrain_labelled_sensors,
         retrains_on_drift,
         has_common_channel=has_common_channel,
+        check_interval_s=check_interval_s,
     )
     if command != Configure():
         note = "Each sensor adopts the poll interval at its next wake. " * (poll_interval_s is not None)
+        note += "Each sensor adopts the check interval at its next wake. " * (check_interval_s is not None)
         if command.broadcast_address:
             note += "Enrolled sensors need the broadcast address too; `maskvote sensors bundle` writes it. "
         session.commit_command(command, f"{note}`maskvote configure` without options shows the new plan.")

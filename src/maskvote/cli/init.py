@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
 
@@ -17,6 +18,11 @@ from maskvote.cli.radio_options import (
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, parse_time_zone
 from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, RadioSettings
+
+
+class RecipeOption(StrEnum):
+    TEACHER = "teacher"
+    SELF_TRAINING = "self_training"
 
 
 def run_init_command(
@@ -45,6 +51,10 @@ def run_init_command(
     ] = None,
     width: Annotated[
         int | None, typer.Option(help="Channels per layer. Default: 32, or 16 with 3 bits.")
+    ] = None,
+    recipe: Annotated[
+        RecipeOption | None,
+        typer.Option(help="teacher (default), or self_training, which needs no labels and sensors of 0.6.0."),
     ] = None,
     min_vote_clips: Annotated[
         int | None,
@@ -90,8 +100,10 @@ def run_init_command(
     time_zone = parse_time_zone(_get_local_time_zone() if time_zone is None else time_zone)
     start_model, feature_version = None if model is None else load_model(model), FEATURE_VERSION
     if start_model is not None:
-        if (mask_bits_per_weight, width) != (None, None):
-            raise InputError(f"--model {model} defines the network; omit --mask-bits-per-weight and --width")
+        if (mask_bits_per_weight, width, recipe) != (None, None, None):
+            raise InputError(
+                f"--model {model} defines the network; omit --mask-bits-per-weight, --width and --recipe"
+            )
         mask_bits_per_weight = start_model.settings.mask_bits_per_weight
         feature_version = start_model.settings.scaling.feature_version
     fleet_file = read_fleet_file(fleet)
@@ -110,6 +122,7 @@ def run_init_command(
         start_model,
         mask_bits_per_weight=1 if mask_bits_per_weight is None else mask_bits_per_weight,
         width=width,
+        recipe=None if recipe is None else recipe.value,
         min_vote_clip_count=min_vote_clips,
     )
     budget = RadioBudget(radio_bits_per_second, radio_seconds_per_hour)

@@ -42,7 +42,14 @@ def create_planner(
     gateways = [district.get_gateways() for district in districts]
     is_binary = settings.mask_bits_per_weight == 1
     release_s = estimate_binary_release_s(radio, settings.weight_count) if is_binary else None
-    return Planner(cell_sizes.reshape(-1, STRATUM_COUNT), gateways, radio, airtimes, release_s)
+    return Planner(
+        cell_sizes.reshape(-1, STRATUM_COUNT),
+        gateways,
+        radio,
+        airtimes,
+        release_s,
+        not settings.is_self_trained,
+    )
 
 
 def choose_label_wait_s(planner: Planner, period_s: float) -> float:

@@ -46,7 +46,8 @@ def plan_parameters(
     else:
         settings = adopt_model(start_model, trusted, model_options.get("min_vote_clip_count"))
     planner = create_planner(settings, radio, registry, districts)
-    counts = choose_fleet_round_counts(registry, 1.0, round_count)  # No round has counted the labels yet.
+    # No round has counted the labels yet.
+    counts = choose_fleet_round_counts(registry, 1.0, round_count, settings.is_self_trained)
     schedule = planner.choose_valid_schedule(
         build_phases(counts.total, counts.review), round_period_s, cohort_size
     )

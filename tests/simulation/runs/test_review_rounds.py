@@ -10,8 +10,11 @@ from tests.simulation.scenario_runs import create_fault, load_scenario, run_scen
 FLEET = {"sensors": 60, "districts": 3}
 
 
-@pytest.mark.parametrize("unlabelled_share", [0.7, 1.0])
-def test_the_cluster_commits_the_masks_of_the_in_process_runner(tmp_path, unlabelled_share):
+@pytest.mark.parametrize(
+    ("unlabelled_share", "model"),
+    [(0.7, {}), (1.0, {}), (0.7, {"model": {"recipe": "self_training", "width": 8}})],
+)
+def test_the_cluster_commits_the_masks_of_the_in_process_runner(tmp_path, unlabelled_share, model):
     summary = run_scenario_keys(
         tmp_path,
         is_load_test=False,
@@ -20,6 +23,7 @@ def test_the_cluster_commits_the_masks_of_the_in_process_runner(tmp_path, unlabe
         signals={"unlabelled_share": unlabelled_share},
         aggregation={"cohort_size": 24},
         attack=[{"kind": "hide_leaks", "share": 0.1}],
+        **model,
     )
     scenario = load_scenario(tmp_path / "scenario.toml")
     run = run_in_process(scenario, load_fleet_data(scenario))

@@ -19,6 +19,7 @@ def describe_configuration(state: ClusterState) -> views.Configuration:
     is_fit_pending = fleet.strata != state.fleet.strata or not state.version.is_training
     fitted = fit_next_parameters(state, parameters) if is_fit_pending else parameters
     schedule = get_schedule(fitted, fleet)
+    signal = planner.plan_signal(schedule)
     return views.Configuration(
         round_period_s=schedule.round_period_s,
         rounds=schedule.round_count,
@@ -29,6 +30,7 @@ def describe_configuration(state: ClusterState) -> views.Configuration:
         gateway_duty_cycle=planner.radio.gateway_duty_cycle,
         broadcast_address=planner.radio.broadcast_address or None,
         poll_interval_s=planner.rollout.compute_poll_interval_s(schedule.round_period_s),
+        check_interval_s=signal and signal.check_interval_s,
         requires_approval=state.control.requires_approval,
         release_interval_rounds=state.control.get_release_interval(schedule.round_period_s),
         false_alarms_per_1000=get_alarm_policy(state).false_alarms_per_1000,

@@ -37,7 +37,7 @@ class RoundProgress(msgspec.Struct, frozen=True):
     """`remaining_s` is the time to the deadline, negative if it has passed.
 
     Sensors detect with `released_version`. `release_note` says why a later candidate is not released yet.
-    The schedule ends with its `review_rounds`. `teacher_version` is None unless the open round is one.
+    The schedule ends with its `review_rounds`. `teacher_version` is None unless the open round has a teacher.
     Only a sample has `staged_version`; with `is_stage_overdue`, its stage needs the operator's decision.
     `retraining_note` says what starts the next schedule, and is empty if only an operator does.
     While trusted clips are missing, a release from few labelled voters awaits approval.
@@ -137,6 +137,7 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     retrain_interval_days: float = 0.0
     retrain_labelled_sensors: int = 0
     retrains_on_drift: bool = False
+    check_interval_s: int | None = None  # None without a wake-up signal
 
 
 class VersionRow(msgspec.Struct, frozen=True):

@@ -37,6 +37,7 @@ from maskvote.training.optimizer import (
 )
 from maskvote.training.plan import Planner
 from maskvote.training.plan_radio import RadioSettings
+from maskvote.training.plan_signal import MIN_CHECK_LENGTH
 
 Parts = dict[str, object]
 
@@ -193,6 +194,8 @@ def _list_radio_changes(command: Configure) -> dict[str, object]:
         parse_broadcast_address(command.broadcast_address)
     if command.poll_interval_s is not None:
         changes["poll_interval_s"] = command.poll_interval_s or None
+    if command.check_interval_s is not None:
+        changes["configured_check_interval_s"] = command.check_interval_s
     if command.has_common_channel is not None:
         changes["has_common_channel"] = command.has_common_channel
     return changes
@@ -224,7 +227,11 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
     planner = create_next_planner(state, parameters)
     round_count = command.rounds or parameters.settings.round_count
     if command.is_fitted and not command.rounds:
-        round_count = choose_fleet_round_counts(fleet, state.review.local_label_share or 0.0, None).total
+        label_share, is_self_trained = (
+            state.review.local_label_share or 0.0,
+            parameters.settings.is_self_trained,
+        )
+        round_count = choose_fleet_round_counts(fleet, label_share, None, is_self_trained).total
     parameters = msgspec.structs.replace(
         parameters,
         settings=msgspec.structs.replace(parameters.settings, round_count=round_count),
@@ -249,6 +256,13 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
         if carried_size < min(previous.cohort_size, planner.sensor_count):
             schedule = replace(schedule, cohort_size=max(1, carried_size))
     planner.validate_schedule(schedule)
+    if command.check_interval_s and planner.plan_signal(schedule) is None:
+        raise InputError(
+            f"--check-interval-s {command.check_interval_s} gives no wake-up signal, which needs a broadcast "
+            f"address, an interval below the poll interval of "
+            f"{planner.rollout.compute_poll_interval_s(schedule.round_period_s):.0f} s, and airtime for "
+            f"{MIN_CHECK_LENGTH} signals per interval"
+        )
     return (
         parts
         if parameters == state.next_parameters == state.parameters

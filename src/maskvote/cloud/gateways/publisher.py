@@ -83,9 +83,8 @@ def get_round_plan(state: ClusterState) -> RoundPlan:
 
 
 def get_round_kind(state: ClusterState) -> RoundKind:
-    teacher = state.review.teacher
     needs_statistic = is_statistic_requested(state.parameters.settings, state.version.publication.step)
-    return RoundKind(None if teacher is None else teacher.number, needs_statistic)
+    return RoundKind(state.teacher_number, needs_statistic)
 
 
 def get_recent_levels(state: ClusterState) -> dict[int, bytes]:

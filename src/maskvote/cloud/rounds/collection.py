@@ -259,7 +259,7 @@ class Collection:
             turnout.invited_count,
             turnout.abstention_count,
             tuple(sorted(self.current_pass.spare_signers)),
-            None if state.review.teacher is None else state.review.teacher.number,
+            state.teacher_number,
         )
         parts: dict[str, object] = {"learning": learning}
         if self.measures_local_labels():

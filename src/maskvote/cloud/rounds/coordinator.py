@@ -435,7 +435,7 @@ class Coordinator:
         turnout = collection.measure_turnout()
         return (
             self._has_no_votes
-            and self._state.review.teacher is None
+            and self._state.teacher_number is None
             and turnout.has_gateway_quorum()
             and turnout.abstention_count >= max(1, get_required_turnout(turnout.invited_count))
             and (self.attempt >= MAX_ABSTAINED_ATTEMPT or collection.measures_local_labels())

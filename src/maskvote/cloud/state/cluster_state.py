@@ -174,6 +174,13 @@ class ClusterState:
         return self.read_part(REVIEW_PART, ReviewState) if self.log.has_part(REVIEW_PART) else ReviewState()
 
     @property
+    def teacher_number(self) -> int | None:
+        """None unless the open round is a review round. No sensor needs to download teacher 0."""
+        if self.version.is_training and self.parameters.settings.is_self_trained:
+            return 0
+        return None if self.review.teacher is None else self.review.teacher.number
+
+    @property
     def shared_clips_number(self) -> int:
         """0 while the sensors' enrollment has the current shared clips."""
         return self.read_part(SHARED_CLIPS_PART, int) if self.log.has_part(SHARED_CLIPS_PART) else 0

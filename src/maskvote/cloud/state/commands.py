@@ -93,6 +93,7 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
     retrain_labelled_sensors: Annotated[int, msgspec.Meta(ge=0, le=MAX_SENSOR_COUNT)] | None = None
     retrains_on_drift: bool | None = None
     has_common_channel: bool | None = None
+    check_interval_s: Annotated[int, msgspec.Meta(ge=0, le=int(MAX_POLL_INTERVAL_S))] | None = None  # 0: off
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):

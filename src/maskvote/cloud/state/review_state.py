@@ -1,6 +1,7 @@
 """The log's parts for review rounds, and when a schedule's round counts change (cohorts.md).
 
-These situations change the kinds of round:
+A self-trained model has one phase of review rounds, whatever the labels, and no teacher is stored or sent.
+For the recipe `teacher`, these situations change the kinds of round:
 
 - No label is imported: the first round is a labelled one, and its share of voters stands for the sensors' own
   labels. Those count as having no leak.
@@ -38,7 +39,7 @@ REVIEW_PART, SHARED_CLIPS_PART = "review", "shared_clips_number"
 
 
 class ReviewState(msgspec.Struct, frozen=True):
-    """`teacher` is that of the open round, or None unless it is a review round.
+    """`teacher` is that of the open round, or None unless it is a review round that needs one.
 
     `local_label_share` of the sensors without an imported label have labels of their own. It is None unless
     the schedule's first round has measured it. The labelled rounds began at `start_step`.
@@ -48,12 +49,17 @@ class ReviewState(msgspec.Struct, frozen=True):
     local_label_share: float | None = None
     start_step: int = 0
 
-    def adopt_teacher(self, learning: LearningState, version_number: int, model_id: bytes) -> "ReviewState":
+    def adopt_teacher(
+        self, learning: LearningState, version_number: int, parameters: ClusterParameters
+    ) -> "ReviewState":
         """An unchanged teacher keeps its number, so that no sensor downloads it again."""
-        publication = None if learning.is_finished else learning.optimizer.teacher
+        needs_teacher = not (learning.is_finished or parameters.settings.is_self_trained)
+        publication = learning.optimizer.teacher if needs_teacher else None
         if self.teacher is not None and self.teacher.publication == publication:
             return self
-        return replace(self, teacher=publication and Teacher(version_number, publication, model_id))
+        return replace(
+            self, teacher=publication and Teacher(version_number, publication, parameters.signed_model_id)
+        )
 
 
 class FittedRounds(NamedTuple):
@@ -61,12 +67,14 @@ class FittedRounds(NamedTuple):
     review: ReviewState
 
 
-def choose_fleet_round_counts(fleet: Fleet, local_label_share: float, round_count: int | None) -> RoundCounts:
+def choose_fleet_round_counts(
+    fleet: Fleet, local_label_share: float, round_count: int | None, is_self_trained: bool = False
+) -> RoundCounts:
     """The cloud cannot see whether local labels have leaks, so it assumes that they have none."""
     sizes = np.bincount(fleet.get_strata()[~fleet.get_revoked()], minlength=STRATUM_COUNT)
     local_count = round(local_label_share * sizes[UNCONFIRMED_STRATUM])
     sizes[[UNCONFIRMED_STRATUM, NO_LEAK_STRATUM]] += [-local_count, local_count]
-    return choose_round_counts(sizes, round_count)
+    return choose_round_counts(sizes, round_count, is_self_trained)
 
 
 def lacks_imported_labels(fleet: Fleet) -> bool:
@@ -93,6 +101,11 @@ def fit_round_counts(
 ) -> FittedRounds:
     """Divide the rest of an unfinished schedule between the kinds of round. At least one remains."""
     settings, step, teacher = parameters.settings, learning.optimizer.step, learning.optimizer.teacher
+    if settings.is_self_trained:
+        fixed_count = None if parameters.is_round_count_fitted else settings.round_count
+        total = max(choose_fleet_round_counts(fleet, 0.0, fixed_count, is_self_trained=True).total, step + 1)
+        settings = replace(settings, round_count=total, review_round_count=total)
+        return FittedRounds(replace(parameters, settings=settings), review)
     lacks_labels = lacks_imported_labels(fleet)
     if teacher is not None and teacher.step == 0 and has_new_labels and not lacks_labels:
         teacher, review = None, replace(review, start_step=step)

@@ -113,7 +113,7 @@ def build_version_change(
     learning, fitted, review = _fit_rounds(state, change, learning, parameters)
     if fitted != parameters and not is_pending:
         parts["next_parameters"] = fitted
-    review = review.adopt_teacher(learning, number, fitted.signed_model_id)
+    review = review.adopt_teacher(learning, number, fitted)
     adopted = {
         "parameters": (fitted, state.parameters),
         "fleet": (fleet, state.fleet),
@@ -178,6 +178,6 @@ def build_genesis_content(
         "releases": Releases(),
         "release_jobs": [],
     }
-    if learning.optimizer.teacher is not None:
-        parts[REVIEW_PART] = ReviewState().adopt_teacher(learning, 0, version.model_id)
+    if (review := ReviewState().adopt_teacher(learning, 0, parameters)).teacher is not None:
+        parts[REVIEW_PART] = review
     return encode_record(EntryRecord(now_s, 0, version)), encode_parts(parts), version

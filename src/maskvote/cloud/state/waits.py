@@ -26,7 +26,7 @@ from maskvote.protocol.cohorts import (
 from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.training.cohort import limit_plan
 from maskvote.training.plan import Planner
-from maskvote.training.plan_signal import compute_wake_wait_s
+from maskvote.training.plan_signal import compute_wake_wait_s, plan_signal
 
 # Changes of the fleet replan once keeping the invitations loses this share of a round's votes. The share is
 # of at least MIN_VOTE_COUNT votes, since single sensors would dominate it otherwise.
@@ -232,6 +232,8 @@ def plan_open_round(
             )
     if period_s >= old_period_s and sleep_s <= INVITED_SLEEP_PERIODS * period_s:  # All wake in every round.
         return OpenRound(replanned_number=version.number, earlier_sleep_s=sleep_s)
-    counts = _count_listeners(state, evidence.get_radio_use())
-    wait_s = compute_wake_wait_s(version.inputs.parameters.radio, cluster_time_s, sleep_s, *counts)
+    radio, counts = version.inputs.parameters.radio, (0, 0)
+    if plan_signal(radio) == plan_signal(state.parameters.radio):  # Otherwise sensors check at the old times.
+        counts = _count_listeners(state, evidence.get_radio_use())
+    wait_s = compute_wake_wait_s(radio, cluster_time_s, sleep_s, *counts)
     return OpenRound(True, wait_s, version.number, unwoken_s=sleep_s - wait_s, earlier_sleep_s=sleep_s)
