@@ -88,6 +88,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Labels that a gateway forges](forged-labels.md)
 - [A differential run for changes to the nights](random-clock-histories.md)
 - [The alarm rule, and lying sensors](operating-point.md)
+- [A pipe network on synthesized audio](audio-network.md)
 - [The alarm rule during a rollout](rollout-rule.md)
 - [Alarm checkpoints](alarm-checkpoints.md)
 - [Where labels, alarms and statuses are kept](field.md)
