@@ -55,6 +55,17 @@ The wake is shorter than before, because a site's clips are scored by one model 
 A version of all layers takes two blocks, and such a model has no teacher, so the file system keeps its 23 blocks. The stored vote moved from the stack into `maskvote_sensor`: two copies of 1.9 kB would have
 exceeded the 8 kB that the porting guide asks for.
 
+## The wake-up signal
+
+The signal, the model IDs and [the seals](bugs/damaged-flash-metadata.md) together took 6.4 kB of flash and 0.3 kB of RAM. A check that receives a release takes 23 million instructions.
+
+| Interface | Result |
+|---|---|
+| Return to the board's loop between the steps of a check, as windows do | The header would have to survive a recording, and each step would be as exact as that loop's timer. Not built |
+| **One blocking check, with `suspend_receiver` between its steps** | Straight-line code like the reference's generator. A board cannot record during a check, which takes up to 15 s |
+
+The header's 16 parts each have room for a datagram, since the format does not promise equal sizes. They share their memory with the release's decoder, which runs after them.
+
 ## What the remaining features need
 
 | Feature | Flash, kB | Source |

@@ -66,6 +66,8 @@ class Board(ctypes.Structure):
         ("read_battery_percent", CFUNCTYPE(c_uint8, c_void_p)),
         ("software_version", c_char_p),
         ("counter_id", c_uint32),
+        ("detect_carrier", CFUNCTYPE(c_bool, c_void_p, POINTER(Gateway))),
+        ("suspend_receiver", CFUNCTYPE(None, c_void_p, c_uint32)),
     )
 
 
@@ -198,9 +200,9 @@ class CSensor:
     A method `_NAME` is the board's function NAME.
     """
 
-    def __init__(self, network, sensor_index=0, flash=None, **config_overrides):
+    def __init__(self, network, sensor_index=0, flash=None, library=None, **config_overrides):
         self.network, self.sensor_index = network, sensor_index
-        self.library = load_library(network.parameters.settings)
+        self.library = library or load_library(network.parameters.settings)
         self.flash = flash or Flash(self.library.maskvote_get_min_block_count(4096))
         self.image = build_image(create_config(network, sensor_index, **config_overrides), network.enrollment)
         self.state = ctypes.create_string_buffer(self.library.probe_get_sensor_size())

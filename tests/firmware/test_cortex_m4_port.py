@@ -1,17 +1,22 @@
 """The whole sensor on an emulated Cortex-M4; run with -s to print its sizes and instruction counts."""
 
+import asyncio
 import socket
 import struct
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from maskvote.export.firmware.ports.cortex_m4.bridge import Clip, Peripherals, run_emulator
+from maskvote.export.provisioning_image import build_image
 from maskvote.model.features import extract_features
 from maskvote.model.model_file import Model, predict_clips
+from maskvote.sensor.config import GatewayAddress
 from tests.firmware.board import (
     build_initial_image,
     create_blank_model,
+    create_config,
     create_network,
     get_default_settings,
     get_self_trained_settings,
@@ -20,6 +25,8 @@ from tests.firmware.builds import build_target
 from tests.firmware.layers import encode_version, generate_pcm16, start_layers
 from tests.firmware.test_broadcast_wakes import schedule_release
 from tests.firmware.test_broadcasts import ListeningLayers
+from tests.sensor.broadcast_harness import BroadcastNetwork
+from tests.sensor.radio_harness import serve_udp
 from tests.toolchains import cortex_m_toolchain  # noqa: F401
 
 FLASH_LIMIT_BYTES, RAM_LIMIT_BYTES, CLIP_COUNT = 240_000, 104_000, 6
@@ -137,6 +144,44 @@ def test_sensor_receives_a_broadcast_release(tmp_path):
     with run_emulator(firmware, tmp_path / "image", peripherals) as sleeps:
         run_until(sleeps, lambda: peripherals.list_values("broadcast_received") == [1])
     assert max(event.second_value for event in peripherals.events if event.name == "wake_cost") < 8000
+
+
+def test_sensor_gets_a_release_from_the_wake_up_signal_on_the_loopback_network(tmp_path):
+    firmware = build_target(create_blank_model(get_default_settings()), "maskvote_cortex_m4", "cortex_m4")
+    peripherals = Peripherals()
+
+    async def await_event(sleeps, name):
+        while name not in [event.name for event in peripherals.events]:
+            await asyncio.to_thread(next, sleeps)
+
+    async def run_sensor(address):
+        radio = {"bits_per_second": 1e6, "configured_check_interval_s": 16}
+        network = BroadcastNetwork(255, get_default_settings(), 10, radio, broadcast_address=address)
+        network.gateways[0].sender.stop()
+        network.end_schedule()
+        enrollment = replace(network.enrollment, shared_clips=create_network().enrollment.shared_clips)
+        async with serve_udp(network) as ports, asyncio.timeout(300):
+            config = create_config(
+                network,
+                network.idle_sensors[0],
+                gateways=(GatewayAddress(0, f"127.0.0.1:{ports[0]}"),),
+                bits_per_second=1e6,
+                broadcast_address=address,
+                broadcast_jitter_s=0.5,  # for a loaded machine
+            )
+            (tmp_path / "image").write_bytes(build_image(config, enrollment))
+            with run_emulator(firmware, tmp_path / "image", peripherals) as sleeps:
+                await await_event(sleeps, "wake_cost")
+                network.publish_release()
+                await await_event(sleeps, "news_received")
+        assert not network.gateways[0].host.counters["broadcast_windows"]
+
+    with socket.socket(type=socket.SOCK_DGRAM) as reserved:  # No other test gets its port.
+        reserved.bind(("127.0.0.1", 0))
+        asyncio.run(run_sensor(f"127.255.255.255:{reserved.getsockname()[1]}"))
+    *_, release, _, cost = peripherals.events
+    print(f"\ninstructions of the check that has received the release: {cost.first_value}")
+    assert release[:2] == ("release_accepted", 1) and cost.second_value <= STACK_LIMIT_BYTES
 
 
 def test_bridge_listens_only_until_the_next_sleep():

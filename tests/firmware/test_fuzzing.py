@@ -11,7 +11,7 @@ import pytest
 
 from maskvote.model.mask import Publication
 from maskvote.model.novelty import NOVELTY_FORMAT, NOVELTY_SIZE_BYTES
-from maskvote.protocol import broadcasts, coap
+from maskvote.protocol import broadcasts, coap, signal_headers, signals
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.clock_proofs import encode_clock_proof
 from maskvote.protocol.erasure_code import encode_fragments, select_layout
@@ -27,7 +27,8 @@ from tests.firmware import layers
 from tests.firmware.board import create_blank_model
 from tests.firmware.builds import build_target
 from tests.firmware.test_reports import start_labelled_sensor
-from tests.sensor.radio_harness import create_key_set, encode_signed_page, get_secret
+from tests.firmware.test_signal_parts import KEY_HASH, SIGNAL_KEY
+from tests.sensor.radio_harness import ANCHOR, create_key_set, encode_signed_page, get_secret
 
 SCALE = int(os.environ.get("MASKVOTE_FUZZ_SCALE", 1))
 INPUT_COUNTS = {
@@ -39,6 +40,7 @@ INPUT_COUNTS = {
     "clock_proof": 5000,
     "wake": 600,
     "broadcast": 1500,
+    "signal": 400,
 }
 UNSIGNED_SECTIONS = {
     Section.RECEIPT: encode_receipt(Receipt(gap=200)),
@@ -98,6 +100,31 @@ def encode_broadcast(data, fragment_bytes):
     return b"".join(bytes([len(part)]) + part for part in parts)
 
 
+def encode_occasion(data):
+    """Return the sections of a reply, and the frames of the next occasion, whose release is `data`."""
+    layout, nonce = select_layout(len(data), 200), b"once"
+    settings = signals.encode_signal_settings(signals.SignalSettings(KEY_HASH, 120, 1, 0, 384))
+    sections = {Section.SIGNAL_CLOCK: signals.encode_signal_clock(0), Section.SIGNAL_SETTINGS: settings}
+    fragments = [
+        broadcasts.encode_frame(broadcasts.Fragment(b"name", *item), 0)
+        for item in list(enumerate(encode_fragments(data, layout)))[2 : 2 + layout.source_count]
+    ]
+    page = signals.encode_signal_frame(signals.Page(0, {0: 200, 7: 9}), 0)
+    fragment_run, page_run = (
+        signal_headers.Run(
+            40, 100, tuple(signal_headers.compute_frame_hash(nonce, frame) for frame in frames)
+        )
+        for frames in (fragments, [page])
+    )
+    release = broadcasts.BroadcastObject(b"name", Section.RELEASE, 2, layout)
+    header = signal_headers.Header(1, nonce, b"id", release, fragment_run, 5, page_run)
+    signed = signal_headers.sign_header(header, SIGNAL_KEY, ANCHOR.cluster_id, 0)
+    frames = [signals.Signal(0, b"id", 9, 40), *signals.split_header(0, signed, 100)]
+    parts = [messages.encode_sections(sections), signed[32:-64]]
+    parts += [*(signals.encode_signal_frame(frame, 0) for frame in frames), page, *fragments]
+    return b"".join(bytes([len(part)]) + part for part in parts)
+
+
 def list_wake_replies():
     ledger_sections = {
         Section.CLOCK: messages.encode_clock_reading(messages.ClockReading(b"boot", 2**32 - 1)),
@@ -145,6 +172,9 @@ def create_examples():
             encode_broadcast(bytes(range(130)), 1): False,
             encode_broadcast(b"\x12no", 2): False,
         },
+        "signal": {
+            encode_occasion(messages.encode_sections({Section.RELEASE: stored[Section.RELEASE]})): True
+        },
         "clock_proof": {
             encode_clock_proof(
                 messages.ClockReading(b"boot", 2**31), derive_report_key(get_secret(0)), nonce
@@ -168,3 +198,4 @@ def test_bad_input_is_safe_and_changes_no_stored_state(target, tmp_path):
     result = subprocess.run(command, capture_output=True, text=True, env=environment)
     assert result.returncode == 0, result.stderr
     assert [word == "stored" for word in result.stdout.split()] == list(examples[target].values())
+    assert ("release 2" in result.stderr) == (target in ("signed_section", "broadcast", "signal"))

@@ -27,8 +27,10 @@ from maskvote.model.model_file import Model
 from maskvote.model.settings import TrainingSettings
 from maskvote.model.specification import compute_specification_hash, get_recorded_specification
 from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS
+from maskvote.protocol import broadcasts, signal_headers, signals
 from maskvote.recordings import audio, decoding
 from maskvote.release import threshold
+from maskvote.sensor import signal_check, signal_listener, signal_track
 from maskvote.training import augmentation, local_training, review_votes, shared_sounds, vote, whitening
 
 Tables = dict[str, NDArray[np.generic]]
@@ -41,6 +43,7 @@ _MODULE_CONSTANTS = {
     assessment: "MIN_USABLE_SHARE MAX_SATURATED_SHARE",
     audio: "MAX_AMPLITUDE",
     augmentation: "BACKGROUND_QUANTILE NOISE_LEVEL_MEAN",
+    broadcasts: "TICKS_PER_SECOND",
     decoding: "MIN_SAMPLE_RATE_HZ",
     features: "MIN_DENSITY_RATIO",
     local_training: "FULL_VOTE_ERROR MAX_SHIFT",
@@ -58,8 +61,12 @@ _MODULE_CONSTANTS = {
     whitening: "WHITENING_DAMPING",
     whitening_code: "RICE_PARAMETER_BIT_COUNT DIAGONAL_BIT_COUNT",
 }
-# Every number of these modules becomes a macro with this prefix.
-_MODULE_PREFIXES = {review_votes: "REVIEW", threshold: "STATISTIC"}
+# Every public number of these modules becomes a macro with this prefix.
+_MODULE_PREFIXES = {
+    review_votes: "REVIEW",
+    threshold: "STATISTIC",
+    **dict.fromkeys((signals, signal_headers, signal_check, signal_listener, signal_track), "SIGNAL"),
+}
 
 
 @dataclass(frozen=True)
@@ -127,7 +134,7 @@ def _list_constants(model: Model) -> dict[str, object]:
             f"{prefix}_{name}": value
             for module, prefix in _MODULE_PREFIXES.items()
             for name, value in vars(module).items()
-            if isinstance(value, int | float)
+            if isinstance(value, int | float) and not name.startswith("_")
         },
         "MODEL_VERSION": model.version,
         "THRESHOLD": float(model.publication.threshold),

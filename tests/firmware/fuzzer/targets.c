@@ -4,7 +4,9 @@
 #include "clock_query.h"
 #include "fuzzer.h"
 #include "labels.h"
+#include "signal_check.h"
 
+#define CERTIFIED_RELEASE_NUMBER 2 /* as in test_fuzzing.py */
 #define CHALLENGE MASKVOTE_TEXT("12345678\4\0\0")
 
 /* Return the size of the reply that a gateway with the session's keys sends, or 0 if it exceeds `capacity_bytes`. */
@@ -200,6 +202,50 @@ static bool fuzz_broadcast(maskvote_sensor *sensor, maskvote_span input)
     return false;
 }
 
+static bool detect_any_carrier(void *context, const maskvote_gateway *gateway)
+{
+    return true;
+}
+
+static void advance_broadcast_time(void *context, uint32_t duration_ms)
+{
+    broadcast_time_ms += duration_ms;
+}
+
+/* A reply's sections and then frames, each after a byte with its size. Any frame also serves as the fields of a header,
+ * since a lying gateway can sign those. The check stores the ledger, and must stay within its allowance. */
+static bool fuzz_signal(maskvote_sensor *sensor, maskvote_span input)
+{
+    const uint32_t held_release = sensor->models.release_number;
+    const maskvote_board *original_board = sensor->board;
+    maskvote_board board = *original_board;
+    maskvote_fetch_reply reply = {0};
+    maskvote_signal_header header;
+    for (broadcast_frames = MASKVOTE_READER(input); !broadcast_frames.has_failed;)
+        maskvote_parse_header_fields(maskvote_read_span(&broadcast_frames, maskvote_read_integer(&broadcast_frames, 1)),
+                                     &header);
+    board.read_counter_ms = read_broadcast_time;
+    board.receive_broadcast = receive_fuzzed_frame;
+    board.detect_carrier = detect_any_carrier;
+    board.suspend_receiver = advance_broadcast_time;
+    broadcast_time_ms = 0;
+    assert(maskvote_start_sensor(sensor, &board, image.data, image.size_bytes) == MASKVOTE_OK);
+    broadcast_frames = MASKVOTE_READER(input);
+    maskvote_parse_sections(maskvote_read_span(&broadcast_frames, maskvote_read_integer(&broadcast_frames, 1)),
+                            reply.sections);
+    sensor->signal.is_asking = true;
+    maskvote_apply_signal_sections(&sensor->signal, 0, &reply, 1000000);
+    const maskvote_check_plan plan = maskvote_plan_next_check(&sensor->signal);
+    if (plan.samples.first_ms != INT64_MAX) {
+        broadcast_time_ms = (uint64_t)plan.samples.first_ms;
+        maskvote_run_check(sensor, &plan);
+        assert(sensor->signal.sources[0].used_ms <= maskvote_compute_allowance_ms(&sensor->config));
+    }
+    assert(sensor->models.release_number == held_release || sensor->models.release_number == CERTIFIED_RELEASE_NUMBER);
+    sensor->board = sensor->storage.board = original_board;
+    return true;
+}
+
 const fuzz_target fuzz_targets[] = {
     {"broadcast", fuzz_broadcast},
     {"datagram", fuzz_datagram},
@@ -208,6 +254,7 @@ const fuzz_target fuzz_targets[] = {
     {"signed_section", fuzz_signed_section},
     {"receipt", fuzz_receipt},
     {"clock_proof", fuzz_clock_proof},
+    {"signal", fuzz_signal},
     {"wake", fuzz_wake},
     {NULL, NULL},
 };

@@ -1,8 +1,6 @@
 #include "broadcast.h"
 
 #define FALLBACK_RECORD "fallback"
-#define DATAGRAM_OVERHEAD_BYTES 48u
-#define STARTUP_BYTES 38u
 #define NOMINAL_BEACON_BYTES 24u
 #define AWAITED_BEACON_COUNT 6u
 #define ALLOWED_OBJECT_COUNT 3u
@@ -12,45 +10,23 @@
 #define CHECKED_ALLOWANCE_FACTOR 3u
 #define FINAL_WINDOW_COUNT 2u
 #define MAX_LATENESS_MS 1000u
-#define TICK_MS 8u
-
-typedef struct {
-    const maskvote_board *board;
-    const maskvote_config *config;
-    const maskvote_gateway *gateway;
-    maskvote_broadcast_workspace *workspace;
-    uint64_t start_ms, end_ms; /* of the present listening */
-    uint32_t limit_ms, listening_ms;
-    bool has_checked_fragment;
-} window_reception;
 
 static uint64_t read_counter(const maskvote_board *board)
 {
     return board->read_counter_ms(board->context);
 }
 
-static uint32_t compute_airtime_ms(const maskvote_config *config, size_t size_bytes)
-{
-    return (uint32_t)MASKVOTE_MIN(8000.0f * (float)size_bytes / config->bits_per_second + 1.0f, 1e6f);
-}
-
-static uint32_t compute_spacing_ms(const maskvote_config *config, size_t size_bytes)
-{
-    const uint32_t airtime_ms = compute_airtime_ms(config, size_bytes + DATAGRAM_OVERHEAD_BYTES);
-    return MASKVOTE_MAX(airtime_ms, TICK_MS);
-}
-
 static uint32_t compute_beacon_timeout_ms(const maskvote_config *config)
 {
-    return AWAITED_BEACON_COUNT * compute_spacing_ms(config, NOMINAL_BEACON_BYTES);
+    return AWAITED_BEACON_COUNT * maskvote_compute_spacing_ms(config, NOMINAL_BEACON_BYTES);
 }
 
-static uint32_t compute_allowance_ms(const maskvote_config *config)
+uint32_t maskvote_compute_allowance_ms(const maskvote_config *config)
 {
     const uint32_t count =
         (ALLOWED_OBJECT_BYTES - 1) / (config->max_datagram_bytes - MASKVOTE_FRAGMENT_OVERHEAD_BYTES) + 1;
     const uint32_t frame_ms =
-        compute_spacing_ms(config, ALLOWED_OBJECT_BYTES / count + MASKVOTE_FRAGMENT_OVERHEAD_BYTES);
+        maskvote_compute_spacing_ms(config, ALLOWED_OBJECT_BYTES / count + MASKVOTE_FRAGMENT_OVERHEAD_BYTES);
     const uint32_t silent_ms = compute_beacon_timeout_ms(config) + 3 * config->broadcast_jitter_ms;
     return ALLOWED_OBJECT_COUNT * count * frame_ms + MAX_SILENT_WINDOW_COUNT * silent_ms;
 }
@@ -66,7 +42,7 @@ static void ignore_beacons(maskvote_listener *listener)
 {
     if (listener->checked_duration_ms && !listener->ignores_beacons) {
         listener->ignores_beacons = true;
-        listener->allowance_ms = CHECKED_ALLOWANCE_FACTOR * compute_allowance_ms(listener->models->config);
+        listener->allowance_ms = CHECKED_ALLOWANCE_FACTOR * maskvote_compute_allowance_ms(listener->models->config);
     }
 }
 
@@ -118,7 +94,7 @@ void maskvote_plan_windows(maskvote_listener *listener, uint32_t slot, const mas
         .models = listener->models,
         .window_ms = wake_ms - MASKVOTE_MIN(wake_ms, announcement.lead_ms),
         .interval_ms = 1000 * announcement.interval_s,
-        .allowance_ms = compute_allowance_ms(config),
+        .allowance_ms = maskvote_compute_allowance_ms(config),
         .checked_layout = announcement.layout,
         .slot = (uint8_t)slot,
         .window_count = (uint8_t)announcement.window_count,
@@ -138,91 +114,86 @@ uint64_t maskvote_get_window_ms(const maskvote_listener *listener)
     return listener->window_count ? listener->window_ms : UINT64_MAX;
 }
 
-static void start_radio(window_reception *reception, uint32_t duration_ms)
-{
-    const uint32_t charged_ms = reception->listening_ms + compute_airtime_ms(reception->config, STARTUP_BYTES);
-    reception->start_ms = reception->end_ms = read_counter(reception->board);
-    if (charged_ms < reception->limit_ms) {
-        reception->listening_ms = charged_ms;
-        reception->end_ms += MASKVOTE_MIN(duration_ms, reception->limit_ms - charged_ms);
-    }
-}
-
-/* Return false at the end of the listening. `frame` is empty if none has arrived. */
-static bool receive_frame(window_reception *reception, maskvote_span *frame)
-{
-    const maskvote_board *board = reception->board;
-    uint8_t *datagram = reception->workspace->datagram;
-    if (reception->start_ms >= reception->end_ms)
-        return false;
-    const size_t capacity_bytes = MASKVOTE_MIN(reception->config->max_datagram_bytes, MASKVOTE_MAX_DATAGRAM_BYTES);
-    const uint32_t timeout_ms = (uint32_t)(reception->end_ms - reception->start_ms);
-    *frame = MASKVOTE_SPAN(
-        datagram, board->receive_broadcast(board->context, reception->gateway, datagram, capacity_bytes, timeout_ms));
-    const uint64_t now_ms = read_counter(board);
-    reception->listening_ms += (uint32_t)(now_ms - reception->start_ms);
-    reception->start_ms = now_ms;
-    return true;
-}
-
 /* Return the beacon's size, or 0 if none has arrived. */
-static size_t receive_beacon(window_reception *reception, uint32_t timeout_factor, maskvote_beacon *beacon)
+static size_t receive_beacon(maskvote_reception *reception, uint32_t timeout_factor, maskvote_beacon *beacon)
 {
     const maskvote_config *config = reception->config;
     maskvote_span frame;
-    start_radio(reception, timeout_factor * compute_beacon_timeout_ms(config) + config->broadcast_jitter_ms);
-    while (receive_frame(reception, &frame)) {
+    maskvote_start_listening(reception,
+                             timeout_factor * compute_beacon_timeout_ms(config) + config->broadcast_jitter_ms);
+    while (maskvote_receive_frame(reception, &frame)) {
         if (maskvote_parse_beacon(frame, beacon) && beacon->gateway_index == reception->gateway->index)
             return frame.size_bytes;
     }
     return 0;
 }
 
-static void select_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
-                          maskvote_broadcast_object content)
+bool maskvote_can_use_object(const maskvote_listener *listener, const maskvote_broadcast_object *content)
 {
-    if (listener->checked_duration_ms && !memcmp(&content.layout, &listener->checked_layout, sizeof content.layout))
-        content.object_id = content.kind = content.number = 0;
-    if (!listener->has_fragments || memcmp(&content, &workspace->content, sizeof content))
-        maskvote_init_fragment_set(&workspace->fragments, &content.layout, workspace->buffer);
-    workspace->content = content;
+    return content->kind == MASKVOTE_SECTION_RELEASE && content->number > listener->models->release_number &&
+           can_receive(listener->models->config, &content->layout);
+}
+
+void maskvote_select_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                            const maskvote_broadcast_object *content, uint32_t origin)
+{
+    if (!listener->has_fragments || origin != workspace->origin || memcmp(content, &workspace->content, sizeof *content))
+        maskvote_init_fragment_set(&workspace->fragments, &content->layout, workspace->buffer);
+    workspace->content = *content;
+    workspace->origin = origin;
     listener->has_fragments = true;
 }
 
-static bool check_fragment(const maskvote_listener *listener, window_reception *reception,
-                           const maskvote_fragment *fragment)
+static void select_window_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                                 maskvote_broadcast_object content)
 {
-    const maskvote_broadcast_object *content = &reception->workspace->content;
-    if (content->kind)
-        return fragment->object_id == content->object_id;
-    const bool is_valid =
-        fragment->data.size_bytes == content->layout.fragment_size_bytes &&
-        maskvote_is_fragment_valid(&content->layout, listener->checks, fragment->index, fragment->data);
-    reception->has_checked_fragment |= is_valid;
-    return is_valid;
+    if (listener->checked_duration_ms && !memcmp(&content.layout, &listener->checked_layout, sizeof content.layout))
+        content.object_id = content.kind = content.number = 0;
+    maskvote_select_object(listener, workspace, &content, MASKVOTE_WINDOW_ORIGIN);
 }
 
-/* Return whether the fragments complete a certified release. Anything else changes nothing. */
-static bool receive_object(maskvote_listener *listener, window_reception *reception)
+/* Return whether any fragment has passed the announcement's checks. */
+static bool receive_fragments(const maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                              maskvote_reception *reception)
 {
-    maskvote_broadcast_workspace *workspace = reception->workspace;
-    maskvote_span frame, sections[MASKVOTE_SECTION_KIND_COUNT];
+    const maskvote_broadcast_object *content = &workspace->content;
+    bool has_checked_fragment = false;
     maskvote_fragment fragment;
-    start_radio(reception, workspace->duration_ms);
-    while (workspace->fragments.missing_count && receive_frame(reception, &frame)) {
-        if (maskvote_parse_fragment(frame, &fragment) && check_fragment(listener, reception, &fragment))
+    maskvote_span frame;
+    maskvote_start_listening(reception, workspace->duration_ms);
+    while (workspace->fragments.missing_count && maskvote_receive_frame(reception, &frame)) {
+        if (!maskvote_parse_fragment(frame, &fragment))
+            continue;
+        const bool is_checked =
+            !content->kind && fragment.data.size_bytes == content->layout.fragment_size_bytes &&
+            maskvote_is_fragment_valid(&content->layout, listener->checks, fragment.index, fragment.data);
+        if (is_checked || (content->kind && fragment.object_id == content->object_id))
             maskvote_add_fragment(&workspace->fragments, fragment.index, fragment.data);
+        has_checked_fragment |= is_checked;
     }
-    listener->has_fragments = workspace->fragments.missing_count;
-    if (listener->has_fragments || !maskvote_parse_sections(maskvote_decode_object(&workspace->fragments), sections))
-        return false;
+    return has_checked_fragment;
+}
+
+bool maskvote_apply_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace)
+{
     maskvote_models *models = listener->models;
     const uint32_t base_number = models->base_number, release_number = models->release_number;
+    maskvote_span sections[MASKVOTE_SECTION_KIND_COUNT];
+    listener->has_fragments = false;
+    if (!maskvote_parse_sections(maskvote_decode_object(&workspace->fragments), sections))
+        return false;
     sections[MASKVOTE_SECTION_VERSION].data = NULL;
     if (sections[MASKVOTE_SECTION_RELEASE].data)
-        maskvote_apply_model_sections(models, sections, &workspace->update);
+        maskvote_apply_model_sections(models, sections, &workspace->stage.update);
     models->base_number = base_number;
     return models->release_number > release_number;
+}
+
+void maskvote_discard_windows(maskvote_listener *listener)
+{
+    set_fallback(listener, MASKVOTE_NO_FALLBACK);
+    listener->checked_duration_ms = listener->window_count = 0;
+    listener->ignores_beacons = false;
 }
 
 static void follow_postponement(maskvote_listener *listener, uint32_t postponement_s)
@@ -232,9 +203,9 @@ static void follow_postponement(maskvote_listener *listener, uint32_t postponeme
     listener->window_count = is_followed ? MASKVOTE_WINDOW_COUNT : 0;
 }
 
-static void start_window(maskvote_listener *listener, window_reception *reception)
+static void start_window(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                         maskvote_reception *reception)
 {
-    maskvote_broadcast_workspace *workspace = reception->workspace;
     const bool is_late = read_counter(reception->board) > listener->window_ms + MAX_LATENESS_MS;
     maskvote_beacon beacon;
     listener->window_ms += listener->interval_ms;
@@ -244,7 +215,7 @@ static void start_window(maskvote_listener *listener, window_reception *receptio
     if (listener->window_count < FINAL_WINDOW_COUNT)
         ignore_beacons(listener);
     if (listener->ignores_beacons) {
-        select_object(listener, workspace, (maskvote_broadcast_object){.layout = listener->checked_layout});
+        select_window_object(listener, workspace, (maskvote_broadcast_object){.layout = listener->checked_layout});
         listener->fragments_ms = read_counter(reception->board);
         listener->silent_count++;
         workspace->duration_ms = listener->checked_duration_ms;
@@ -254,14 +225,12 @@ static void start_window(maskvote_listener *listener, window_reception *receptio
     }
     const size_t size_bytes = receive_beacon(reception, listener->silent_count ? 1 : FIRST_TIMEOUT_FACTOR, &beacon);
     listener->silent_count = size_bytes ? 0 : (uint8_t)(listener->silent_count + 1);
-    if (size_bytes && beacon.content.kind == MASKVOTE_SECTION_RELEASE &&
-        beacon.content.number > listener->models->release_number &&
-        can_receive(reception->config, &beacon.content.layout)) {
-        select_object(listener, workspace, beacon.content);
+    if (size_bytes && maskvote_can_use_object(listener, &beacon.content)) {
+        select_window_object(listener, workspace, beacon.content);
         const uint32_t lead_ms =
-            compute_spacing_ms(reception->config, size_bytes) + reception->config->broadcast_jitter_ms;
+            maskvote_compute_spacing_ms(reception->config, size_bytes) + reception->config->broadcast_jitter_ms;
         listener->fragments_ms = reception->start_ms + beacon.delay_ms - MASKVOTE_MIN(beacon.delay_ms, lead_ms);
-        workspace->duration_ms = beacon.duration_ms + 2 * (TICK_MS + reception->config->broadcast_jitter_ms);
+        workspace->duration_ms = beacon.duration_ms + 2 * (MASKVOTE_TICK_MS + reception->config->broadcast_jitter_ms);
         workspace->postponement_s = beacon.postponement_s;
         listener->awaits_fragments = true;
     } else if (size_bytes && listener->checked_duration_ms) {
@@ -276,26 +245,28 @@ maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote
 {
     const maskvote_config *config = listener->models->config;
     const maskvote_board *board = listener->models->storage->board;
-    window_reception reception = {board, config, &config->gateways[listener->slot], workspace, 0, 0, limit_ms, 0, 0};
+    maskvote_reception reception = {.board = board, .config = config, .gateway = &config->gateways[listener->slot],
+                                    .datagram = workspace->datagram, .limit_ms = limit_ms};
     maskvote_window_result result = {0};
     const bool is_receiving = listener->awaits_fragments;
-    if (is_receiving) {
-        listener->awaits_fragments = false;
-        result.has_new_release = listener->has_fragments && receive_object(listener, &reception);
-    } else if (listener->window_count) {
-        start_window(listener, &reception);
+    bool has_checked_fragment = false;
+    listener->awaits_fragments = false;
+    if (is_receiving && listener->has_fragments) {
+        has_checked_fragment = receive_fragments(listener, workspace, &reception);
+        result.has_new_release = !workspace->fragments.missing_count && maskvote_apply_object(listener, workspace);
+    } else if (!is_receiving && listener->window_count) {
+        start_window(listener, workspace, &reception);
     }
     if (result.has_new_release) {
         maskvote_record_event(board, "broadcast_received", listener->models->release_number, 0);
-        set_fallback(listener, MASKVOTE_NO_FALLBACK);
-        listener->checked_duration_ms = listener->ignores_beacons = 0;
+        maskvote_discard_windows(listener);
         follow_postponement(listener, workspace->postponement_s);
     }
     result.listening_ms = reception.listening_ms;
     listener->allowance_ms -= MASKVOTE_MIN(listener->allowance_ms, reception.listening_ms);
-    if (reception.has_checked_fragment)
+    if (has_checked_fragment)
         listener->silent_count = 0;
-    if ((is_receiving && !reception.has_checked_fragment) ||
+    if ((is_receiving && !has_checked_fragment) ||
         (!listener->silent_count && listener->allowance_ms < compute_beacon_timeout_ms(config)))
         ignore_beacons(listener);
     if (listener->allowance_ms < compute_beacon_timeout_ms(config) || listener->silent_count >= MAX_SILENT_WINDOW_COUNT)

@@ -2,8 +2,9 @@
 #ifndef MASKVOTE_BROADCAST_H
 #define MASKVOTE_BROADCAST_H
 
-#include "broadcast_frames.h"
 #include "client.h"
+#include "reception.h"
+#include "signal_frames.h"
 #include "updates.h"
 
 /* Holds a key set and a release, with the code's padding and a byte per fragment. */
@@ -11,12 +12,19 @@
 #define MASKVOTE_MAX_CHECKED_FRAGMENT_COUNT 64u
 #define MASKVOTE_NO_FALLBACK 0xFFu
 
+/* Fragments of different origins are never joined, since anyone can forge a window's, and a gateway its own. */
+enum { MASKVOTE_WINDOW_ORIGIN, MASKVOTE_SIGNAL_ORIGIN /* plus the gateway's slot */ };
+
 typedef struct {
+    uint32_t origin;
     maskvote_broadcast_object content; /* For the object of the checks, only the layout is not 0. */
     maskvote_fragment_set fragments;
     uint32_t duration_ms, postponement_s; /* of the window whose fragments are awaited */
     uint8_t datagram[MASKVOTE_MAX_DATAGRAM_BYTES], buffer[MASKVOTE_FRAGMENT_BUFFER_BYTES];
-    maskvote_update_workspace update;
+    union {
+        maskvote_header_buffer header; /* of the wake-up signal, until the fragments are complete */
+        maskvote_update_workspace update;
+    } stage;
 } maskvote_broadcast_workspace;
 
 /* Only `fallback_slot` is stored, since the counter may restart at a reset. */
@@ -56,5 +64,17 @@ uint64_t maskvote_get_window_ms(const maskvote_listener *listener);
  * part of `allowance_ms` that the budget has reserved. */
 maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
                                            uint32_t limit_ms);
+
+/* The wake-up signal shares the rest. Return the listening time for three receptions of a release. */
+uint32_t maskvote_compute_allowance_ms(const maskvote_config *config);
+/* Return whether `content` is a newer release that fits the workspace. */
+bool maskvote_can_use_object(const maskvote_listener *listener, const maskvote_broadcast_object *content);
+/* Prepare workspace->fragments for `content`. They stay if they are of that object and `origin`. */
+void maskvote_select_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                            const maskvote_broadcast_object *content, uint32_t origin);
+/* Return whether the complete fragments are a certified release, which is then stored. Anything else changes nothing. */
+bool maskvote_apply_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace);
+/* Call when the release has arrived outside the windows. */
+void maskvote_discard_windows(maskvote_listener *listener);
 
 #endif

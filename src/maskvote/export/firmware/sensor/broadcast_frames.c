@@ -4,25 +4,19 @@
 
 #define MAX_INTERVAL_S 86400u
 
-static uint32_t read_bounded_varint(maskvote_reader *reader, unsigned bit_count)
-{
-    return (uint32_t)maskvote_read_wide_varint(reader, bit_count);
-}
-
 /* Convert ticks of 1/128 s, of at most 24 bits. */
 static uint32_t read_duration_ms(maskvote_reader *reader, unsigned bit_count)
 {
-    return read_bounded_varint(reader, bit_count) * 125 / 16;
+    return maskvote_read_bounded_varint(reader, bit_count) * 125 / 16;
 }
 
-static bool read_layout(maskvote_reader *reader, maskvote_layout *layout)
+bool maskvote_read_layout(maskvote_reader *reader, maskvote_layout *layout)
 {
-    const uint32_t size_bytes = read_bounded_varint(reader, 24);
-    return maskvote_compute_layout(size_bytes, read_bounded_varint(reader, 16), layout);
+    const uint32_t size_bytes = maskvote_read_bounded_varint(reader, 24);
+    return maskvote_compute_layout(size_bytes, maskvote_read_bounded_varint(reader, 16), layout);
 }
 
-/* Return a reader of the payload. It has failed unless the frame has `code`, and no token or options. */
-static maskvote_reader open_frame(maskvote_span data, uint8_t code)
+maskvote_reader maskvote_open_frame(maskvote_span data, uint8_t code)
 {
     maskvote_reader reader = MASKVOTE_READER(data);
     const uint8_t *header = maskvote_read_bytes(&reader, 5);
@@ -41,8 +35,8 @@ bool maskvote_parse_announcement(maskvote_span data, maskvote_announcement *anno
     announcement->replaces_download = count_field % 2;
     if (announcement->replaces_download && !maskvote_is_read_complete(&reader)) {
         maskvote_layout *layout = &announcement->layout;
-        announcement->listening_ms = 1000 * read_bounded_varint(&reader, 16);
-        if (!read_layout(&reader, layout))
+        announcement->listening_ms = 1000 * maskvote_read_bounded_varint(&reader, 16);
+        if (!maskvote_read_layout(&reader, layout))
             return false;
         const size_t size_bytes =
             MASKVOTE_CHECK_KEY_BYTES + MASKVOTE_CHECK_BYTES * layout->block_count * layout->source_count;
@@ -54,15 +48,15 @@ bool maskvote_parse_announcement(maskvote_span data, maskvote_announcement *anno
 
 bool maskvote_parse_beacon(maskvote_span data, maskvote_beacon *beacon)
 {
-    maskvote_reader reader = open_frame(data, MASKVOTE_COAP_POST);
+    maskvote_reader reader = maskvote_open_frame(data, MASKVOTE_COAP_POST);
     *beacon = (maskvote_beacon){.gateway_index = maskvote_read_varint(&reader)};
-    beacon->postponement_s = read_bounded_varint(&reader, 17);
+    beacon->postponement_s = maskvote_read_bounded_varint(&reader, 17);
     if (maskvote_is_read_complete(&reader))
         return true;
     beacon->content.object_id = maskvote_read_integer(&reader, 4);
     beacon->content.kind = maskvote_read_varint(&reader);
     beacon->content.number = maskvote_read_varint(&reader);
-    const bool has_layout = read_layout(&reader, &beacon->content.layout);
+    const bool has_layout = maskvote_read_layout(&reader, &beacon->content.layout);
     beacon->delay_ms = read_duration_ms(&reader, 13);
     beacon->duration_ms = read_duration_ms(&reader, 16);
     return !reader.has_failed && has_layout;
@@ -70,7 +64,7 @@ bool maskvote_parse_beacon(maskvote_span data, maskvote_beacon *beacon)
 
 bool maskvote_parse_fragment(maskvote_span data, maskvote_fragment *fragment)
 {
-    maskvote_reader reader = open_frame(data, MASKVOTE_COAP_PUT);
+    maskvote_reader reader = maskvote_open_frame(data, MASKVOTE_COAP_PUT);
     fragment->object_id = maskvote_read_integer(&reader, 4);
     fragment->index = maskvote_read_integer(&reader, 2);
     fragment->data = reader.rest;

@@ -31,6 +31,11 @@ typedef struct {
     maskvote_span data;
 } maskvote_fragment;
 
+/* Return a reader of the payload. It has failed unless the frame has `code`, and no token or options. */
+maskvote_reader maskvote_open_frame(maskvote_span data, uint8_t code);
+/* Read an object's size and its fragments' size. Return false unless they are valid. */
+bool maskvote_read_layout(maskvote_reader *reader, maskvote_layout *layout);
+
 /* Each returns false if `data` is something else. */
 bool maskvote_parse_announcement(maskvote_span data, maskvote_announcement *announcement);
 bool maskvote_parse_beacon(maskvote_span data, maskvote_beacon *beacon);

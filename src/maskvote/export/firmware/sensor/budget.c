@@ -36,6 +36,9 @@ void maskvote_load_budget(maskvote_budget *budget, const maskvote_wake_timing *t
     const uint32_t affordable_bytes = budget->capacity_bytes / (8 * budget->copy_count);
     budget->max_datagram_bytes =
         MASKVOTE_MAX(MASKVOTE_MIN(config->max_datagram_bytes, affordable_bytes), MASKVOTE_MIN_DATAGRAM_BYTES);
+    /* The end of the budget only ever pays for reservations. */
+    budget->paced_bytes = get_maximum(
+        1.0f, (float)budget->capacity_bytes - (float)maskvote_get_cost_bytes(budget, budget->max_datagram_bytes));
 
     const bool is_stored = maskvote_load_ledger(ledger, timing->models->storage);
     budget->has_missed_time = !is_stored || maskvote_read_counter_ms(ledger->storage) <= ledger->header.counter_ms;
@@ -79,10 +82,7 @@ static void add_paced_charge(maskvote_budget *budget, uint32_t slot, uint32_t in
 {
     int64_t *empty_ms = &budget->ledger.header.pacer_empty_ms;
     const int64_t now_ms = maskvote_get_time_ms(budget->timing);
-    /* The end of the budget only ever pays for reservations. */
-    const float paced_bytes = get_maximum(
-        1.0f, (float)budget->capacity_bytes - (float)maskvote_get_cost_bytes(budget, budget->max_datagram_bytes));
-    const float duration_s = (float)size_bytes / paced_bytes * get_pacing_window_s(budget) / SUSTAINED_SHARE;
+    const float duration_s = (float)size_bytes / budget->paced_bytes * get_pacing_window_s(budget) / SUSTAINED_SHARE;
     *empty_ms = MASKVOTE_MAX(*empty_ms, now_ms) + maskvote_convert_to_ms(duration_s - 0.0005f); /* rounds to nearest */
     maskvote_add_charge(&budget->ledger, slot, interval, size_bytes);
 }
@@ -127,7 +127,7 @@ maskvote_reservation maskvote_reserve_exchange(maskvote_budget *budget, const ma
     return maskvote_save_ledger(&budget->ledger) ? reservation : refusal;
 }
 
-void maskvote_settle_listening(maskvote_budget *budget, uint32_t slot, maskvote_reservation reservation,
+static void settle_reservation(maskvote_budget *budget, uint32_t slot, maskvote_reservation reservation,
                                uint32_t used_bytes)
 {
     maskvote_update_ledger(&budget->ledger);
@@ -141,18 +141,35 @@ void maskvote_settle_reply(maskvote_budget *budget, const maskvote_client *clien
     const uint32_t slot = client->session->gateway->slot;
     if (client->has_changed_update)
         reservation.size_bytes = reservation.share_bytes;
-    maskvote_settle_listening(budget, slot, reservation, maskvote_get_cost_bytes(budget, reply_bytes));
+    settle_reservation(budget, slot, reservation, maskvote_get_cost_bytes(budget, reply_bytes));
     if (client->authenticated_id == client->session->message_id)
         maskvote_close_reservations(&budget->ledger, slot);
     budget->ledger.header.probe_time_ms = 0;
 }
 
-maskvote_reservation maskvote_reserve_listening(maskvote_budget *budget, uint32_t slot, uint32_t size_bytes)
+static float get_bytes_per_ms(const maskvote_budget *budget)
+{
+    return budget->timing->models->config->bits_per_second / 8000;
+}
+
+maskvote_reservation maskvote_reserve_listening(maskvote_budget *budget, uint32_t slot, uint32_t duration_ms,
+                                                uint32_t *limit_ms)
 {
     const uint32_t limit_bytes = budget->capacity_bytes * MAX_LISTENING_FIFTHS / 5, used_bytes = sum_used_bytes(budget);
-    const uint32_t room_bytes = limit_bytes - MASKVOTE_MIN(used_bytes, limit_bytes);
-    const maskvote_reservation reservation = reserve_airtime(budget, slot, MASKVOTE_MIN(size_bytes, room_bytes));
-    return maskvote_save_ledger(&budget->ledger) ? reservation : (maskvote_reservation){0, 0, 0};
+    const float room_bytes = (float)(limit_bytes - MASKVOTE_MIN(used_bytes, limit_bytes));
+    const float size_bytes = (float)duration_ms * get_bytes_per_ms(budget);
+    maskvote_reservation reservation = reserve_airtime(budget, slot, (uint32_t)MASKVOTE_MIN(size_bytes, room_bytes));
+    if (!maskvote_save_ledger(&budget->ledger))
+        reservation.size_bytes = 0;
+    *limit_ms = (uint32_t)((float)reservation.size_bytes / get_bytes_per_ms(budget));
+    return reservation;
+}
+
+void maskvote_settle_listening(maskvote_budget *budget, uint32_t slot, maskvote_reservation reservation,
+                               uint32_t listening_ms)
+{
+    const float used_bytes = (float)listening_ms * get_bytes_per_ms(budget);
+    settle_reservation(budget, slot, reservation, (uint32_t)MASKVOTE_MIN(used_bytes, (float)budget->capacity_bytes) + 1);
 }
 
 void maskvote_apply_usage(maskvote_budget *budget, uint32_t slot, uint32_t size_bytes)

@@ -12,7 +12,9 @@
 
 typedef struct {
     const maskvote_wake_timing *timing;
-    uint32_t capacity_bytes, copy_count, max_datagram_bytes;
+    uint32_t capacity_bytes; /* without the share of the carrier samples */
+    uint32_t copy_count, max_datagram_bytes;
+    float paced_bytes;
     /* The ledger has not counted all the time before this start, and no gateway has replied since. */
     bool has_missed_time;
     maskvote_ledger ledger;
@@ -41,10 +43,11 @@ maskvote_reservation maskvote_reserve_exchange(maskvote_budget *budget, const ma
 void maskvote_settle_reply(maskvote_budget *budget, const maskvote_client *client, maskvote_reservation reservation,
                            size_t reply_bytes);
 
-/* Durably reserve the time of up to `size_bytes` for a broadcast window. */
-maskvote_reservation maskvote_reserve_listening(maskvote_budget *budget, uint32_t slot, uint32_t size_bytes);
+/* Durably reserve up to `duration_ms` for broadcasts, and write the reserved time to `limit_ms`. */
+maskvote_reservation maskvote_reserve_listening(maskvote_budget *budget, uint32_t slot, uint32_t duration_ms,
+                                                uint32_t *limit_ms);
 void maskvote_settle_listening(maskvote_budget *budget, uint32_t slot, maskvote_reservation reservation,
-                               uint32_t used_bytes);
+                               uint32_t listening_ms);
 
 /* Charge what that gateway has metered in the last hour and the ledger lacks, as after a restore. */
 void maskvote_apply_usage(maskvote_budget *budget, uint32_t slot, uint32_t size_bytes);

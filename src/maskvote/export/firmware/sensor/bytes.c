@@ -44,9 +44,14 @@ uint64_t maskvote_read_wide_varint(maskvote_reader *reader, unsigned bit_count)
     return 0;
 }
 
+uint32_t maskvote_read_bounded_varint(maskvote_reader *reader, unsigned bit_count)
+{
+    return (uint32_t)maskvote_read_wide_varint(reader, bit_count);
+}
+
 uint32_t maskvote_read_varint(maskvote_reader *reader)
 {
-    return (uint32_t)maskvote_read_wide_varint(reader, 32);
+    return maskvote_read_bounded_varint(reader, 32);
 }
 
 bool maskvote_is_read_complete(const maskvote_reader *reader)

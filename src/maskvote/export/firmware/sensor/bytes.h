@@ -39,6 +39,7 @@ const uint8_t *maskvote_read_bytes(maskvote_reader *reader, size_t size_bytes);
 maskvote_span maskvote_read_span(maskvote_reader *reader, size_t size_bytes);
 uint32_t maskvote_read_integer(maskvote_reader *reader, size_t size_bytes); /* big-endian, at most 4 bytes */
 uint32_t maskvote_read_varint(maskvote_reader *reader);
+uint32_t maskvote_read_bounded_varint(maskvote_reader *reader, unsigned bit_count); /* at most 32 bits */
 uint64_t maskvote_read_wide_varint(maskvote_reader *reader, unsigned bit_count); /* at most 63 bits */
 /* Whether all bytes were read, without a failure. */
 bool maskvote_is_read_complete(const maskvote_reader *reader);

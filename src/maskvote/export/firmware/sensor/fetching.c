@@ -223,6 +223,7 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
         maskvote_record_check(sensor, *slot, maskvote_schedule_after_reply(&sensor->timing, reply) || is_suspect);
         maskvote_plan_windows(&sensor->listener, *slot, reply, (uint64_t)sensor->header_counter_ms,
                               request.flags & MASKVOTE_FLAG_BROADCAST);
+        maskvote_apply_signal_sections(&sensor->signal, *slot, reply, sensor->header_counter_ms);
         return MASKVOTE_LINK_DONE;
     }
     finish_failed_fetch(sensor, &receipts, wake_ms, failure == MASKVOTE_LINK_UNREACHABLE);

@@ -10,6 +10,7 @@ static void extend_request(void *context, maskvote_fetch_request *request, size_
         maskvote_add_report(&sensor->reporter, slot, request, sensor->workspace.radio.report, max_size_bytes);
     if (request->flags & MASKVOTE_FLAG_QUERY)
         return;
+    maskvote_attach_signal_request(&sensor->signal, slot, request, max_size_bytes);
     if (sensor->sessions[slot].is_early) /* A gateway stores the other sections. */
         max_size_bytes = 0;
     maskvote_attach_unanswered(&sensor->unanswered, request, max_size_bytes);

@@ -2,6 +2,7 @@
 #include "fetching.h"
 #include "pending_votes.h"
 #include "recorder.h"
+#include "signal_check.h"
 #include "startup.h"
 #include "windows.h"
 
@@ -31,6 +32,7 @@ maskvote_status maskvote_start_sensor(maskvote_sensor *sensor, const maskvote_bo
         return status;
     const bool is_first_start = !maskvote_load_timing(&sensor->timing, &sensor->models);
     maskvote_load_budget(&sensor->budget, &sensor->timing, is_first_start);
+    maskvote_start_signal_listener(&sensor->signal, &sensor->budget);
     maskvote_save_timing(&sensor->timing);
     maskvote_load_unanswered(&sensor->unanswered, &sensor->timing);
     maskvote_load_contacts(sensor);
@@ -133,12 +135,32 @@ static void run_exchanges(maskvote_sensor *sensor)
     sensor->is_over_budget = result == WAKE_OVER_BUDGET;
 }
 
+/* Return the time until the next window or fetch. It is negative if that is overdue. */
+static int64_t get_exchange_delay_ms(const maskvote_sensor *sensor)
+{
+    const int64_t delay_ms = maskvote_get_window_delay_ms(sensor);
+    return delay_ms == INT64_MAX ? sensor->timing.next_wake_ms - maskvote_get_time_ms(&sensor->timing) : delay_ms;
+}
+
+/* Return the time until `check` if that precedes the next window and fetch, or else INT64_MAX. */
+static int64_t get_check_delay_ms(const maskvote_sensor *sensor, const maskvote_check_plan *check)
+{
+    if (check->samples.first_ms == INT64_MAX || sensor->listener.awaits_fragments)
+        return INT64_MAX;
+    const int64_t delay_ms = check->samples.first_ms - maskvote_read_counter_ms(&sensor->storage);
+    return delay_ms < get_exchange_delay_ms(sensor) ? delay_ms : INT64_MAX;
+}
+
 maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
 {
     if (sensor->storage.failure)
         return sensor->storage.failure;
     const uint32_t release_number = sensor->models.release_number;
-    if (maskvote_get_window_delay_ms(sensor) <= 0) {
+    const maskvote_check_plan check = maskvote_plan_next_check(&sensor->signal);
+    if (get_check_delay_ms(sensor, &check) <= 0) {
+        if (maskvote_run_check(sensor, &check))
+            save_clocks(sensor);
+    } else if (maskvote_get_window_delay_ms(sensor) <= 0) {
         maskvote_receive_window(sensor);
         if (!sensor->listener.awaits_fragments) /* They follow within a second. */
             save_clocks(sensor);
@@ -160,9 +182,10 @@ uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor)
 {
     if (sensor->storage.failure)
         return 0;
-    int64_t sleep_ms = maskvote_get_window_delay_ms(sensor);
+    const maskvote_check_plan check = maskvote_plan_next_check(&sensor->signal);
+    int64_t sleep_ms = get_check_delay_ms(sensor, &check);
     if (sleep_ms == INT64_MAX)
-        sleep_ms = sensor->timing.next_wake_ms - maskvote_get_time_ms(&sensor->timing);
+        sleep_ms = get_exchange_delay_ms(sensor);
     return (uint32_t)MASKVOTE_MAX(sleep_ms, 0);
 }
 

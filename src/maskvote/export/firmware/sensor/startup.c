@@ -69,7 +69,8 @@ static bool is_version_valid(const char *version)
 static maskvote_status validate_board(const maskvote_board *board)
 {
     const uint32_t min_block_count = maskvote_get_min_block_count(board->flash_block_size_bytes);
-    if (!board->send_datagram || !board->receive_datagram)
+    if (!board->send_datagram || !board->receive_datagram ||
+        (board->detect_carrier && (!board->receive_broadcast || !board->suspend_receiver)))
         return MASKVOTE_MISSING_RADIO_FUNCTION;
     if (!board->read_flash || !board->program_flash || !board->erase_flash)
         return MASKVOTE_MISSING_FLASH_FUNCTION;

@@ -7,6 +7,7 @@
 #include "device_status.h"
 #include "models.h"
 #include "reporter.h"
+#include "signal_listener.h"
 #include "unanswered_airtime.h"
 #include "workspace.h"
 
@@ -63,6 +64,7 @@ typedef struct {
     bool awaits_first_wake;    /* No report advances it, since it waits only for the budget. */
     maskvote_wake_timing timing;
     maskvote_listener listener;
+    maskvote_signal_listener signal;
     maskvote_models models;
     maskvote_config config;
     maskvote_reporter reporter;

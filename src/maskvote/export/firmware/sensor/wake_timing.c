@@ -105,6 +105,14 @@ void maskvote_advance_wake(maskvote_wake_timing *timing, int64_t delay_ms)
     timing->next_wake_ms = MASKVOTE_MIN(timing->next_wake_ms, wake_ms);
 }
 
+void maskvote_schedule_paged_wake(maskvote_wake_timing *timing, int64_t counter_ms)
+{
+    if (counter_ms + timing->offset_ms < timing->next_wake_ms) {
+        timing->next_wake_ms = counter_ms + timing->offset_ms;
+        timing->record.retry_periods = 1;
+    }
+}
+
 void maskvote_schedule_report(maskvote_wake_timing *timing)
 {
     maskvote_advance_wake(timing, maskvote_convert_to_ms(get_retry_interval_s(timing) * draw_share(timing)));

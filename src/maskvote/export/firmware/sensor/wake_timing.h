@@ -48,5 +48,7 @@ void maskvote_schedule_vote_retry(maskvote_wake_timing *timing);
 /* The delay is random, since many sensors record at the same hour. */
 void maskvote_schedule_report(maskvote_wake_timing *timing);
 void maskvote_advance_wake(maskvote_wake_timing *timing, int64_t delay_ms);
+/* Advance the next wake to the board's `counter_ms`, and repeat it each period if it fails, as for any vote. */
+void maskvote_schedule_paged_wake(maskvote_wake_timing *timing, int64_t counter_ms);
 
 #endif

@@ -56,16 +56,12 @@ int64_t maskvote_get_power_off_ms(const maskvote_sensor *sensor)
 void maskvote_receive_window(maskvote_sensor *sensor)
 {
     maskvote_listener *listener = &sensor->listener;
-    const float bytes_per_ms = sensor->config.bits_per_second / 8000;
     const uint32_t slot = listener->slot;
-    const float allowance_bytes = MASKVOTE_MIN((float)listener->allowance_ms * bytes_per_ms, 1e9f);
+    uint32_t limit_ms;
     const maskvote_reservation reservation =
-        maskvote_reserve_listening(&sensor->budget, slot, (uint32_t)allowance_bytes);
-    const maskvote_window_result result = maskvote_run_window(listener, &sensor->workspace.broadcast,
-                                                              (uint32_t)((float)reservation.size_bytes / bytes_per_ms));
-    const float used_bytes =
-        MASKVOTE_MIN((float)result.listening_ms * bytes_per_ms, (float)sensor->budget.capacity_bytes);
-    maskvote_settle_listening(&sensor->budget, slot, reservation, (uint32_t)used_bytes + 1);
+        maskvote_reserve_listening(&sensor->budget, slot, listener->allowance_ms, &limit_ms);
+    const maskvote_window_result result = maskvote_run_window(listener, &sensor->workspace.broadcast, limit_ms);
+    maskvote_settle_listening(&sensor->budget, slot, reservation, result.listening_ms);
     if (result.has_new_release)
         maskvote_discard_downloads(&sensor->storage);
     if (result.fallback_delay_ms)

@@ -23,6 +23,7 @@ IMAGE_ADDRESS = 0x80000  # as in mps2_an386.ld
 REQUEST_HEADER = struct.Struct("<BII")
 RESET_REPLY = b"\xff"
 MAX_SLEEP_MS = 500  # for one request, so that the caller gets control
+CARRIER_TIMEOUT_MS = 40  # above the spacing of the wake-up signal's frames, from 20 kbit/s on
 FRAME_TIMEOUT_S = 300
 
 
@@ -35,6 +36,8 @@ class Command(IntEnum):
     RECORD_EVENT = 5  # two values; the name
     SLEEP = 6  # milliseconds -> nothing, the maskvote_label of a clip to record, or RESET_REPLY
     RECEIVE_BROADCAST = 7  # port, timeout in ms; the host -> the datagram, if any
+    DETECT_CARRIER = 8  # port, gateway index; the host -> one byte if there is a carrier
+    SUSPEND_RECEIVER = 9  # milliseconds
 
 
 class Event(NamedTuple):
@@ -99,6 +102,18 @@ class Peripherals:
                 join_group(udp_socket, host)
         return read_socket(self._broadcast_socket, timeout_ms)
 
+    def detect_carrier(self, host: str, port: int, gateway_index: int) -> bool:
+        """UDP has no carrier, so any broadcast datagram within a short time stands for one."""
+        has_carrier = bool(self.receive_broadcast(host, port, CARRIER_TIMEOUT_MS))
+        self.stop_listening()
+        return has_carrier
+
+    def suspend_receiver(self, duration_ms: int) -> None:
+        self.stop_listening()
+        end_ms = self.read_counter_ms() + duration_ms
+        while (remaining_ms := end_ms - self.read_counter_ms()) > 0:
+            self.wait_for_wake(remaining_ms)
+
     def stop_listening(self) -> None:
         if self._broadcast_socket is not None:
             self._broadcast_socket.close()
@@ -121,6 +136,10 @@ class Peripherals:
                 return self.receive_datagram(first, second)
             case Command.RECEIVE_BROADCAST:
                 return self.receive_broadcast(data.decode(), first, second)
+            case Command.DETECT_CARRIER:
+                return bytes(self.detect_carrier(data.decode(), first, second))
+            case Command.SUSPEND_RECEIVER:
+                self.suspend_receiver(first)
             case Command.READ_COUNTER:
                 return self.read_counter_ms().to_bytes(8, "little")
             case Command.READ_RANDOM:

@@ -33,6 +33,22 @@ static size_t receive_broadcast(void *context, const maskvote_gateway *gateway, 
     return finish_request(data, capacity_bytes);
 }
 
+static bool detect_carrier(void *context, const maskvote_gateway *gateway)
+{
+    uint8_t reply;
+    (void)context;
+    begin_request(COMMAND_DETECT_CARRIER, gateway->broadcast_port, gateway->index);
+    append_bytes(gateway->broadcast_host, strlen(gateway->broadcast_host));
+    return finish_request(&reply, sizeof reply);
+}
+
+static void suspend_receiver(void *context, uint32_t duration_ms)
+{
+    (void)context;
+    begin_request(COMMAND_SUSPEND_RECEIVER, duration_ms, 0);
+    finish_request(NULL, 0);
+}
+
 static bool read_flash(void *context, uint32_t offset, void *data, size_t size_bytes)
 {
     (void)context;
@@ -91,6 +107,8 @@ static maskvote_board board = {
     .send_datagram = send_datagram,
     .receive_datagram = receive_datagram,
     .receive_broadcast = receive_broadcast,
+    .detect_carrier = detect_carrier,
+    .suspend_receiver = suspend_receiver,
     .flash_block_size_bytes = FLASH_BLOCK_SIZE_BYTES,
     .flash_program_size_bytes = 4,
     .read_flash = read_flash,
