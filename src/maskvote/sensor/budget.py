@@ -3,7 +3,7 @@
 Each rule names the faults that it covers:
 
 - A datagram costs its payload + 48 bytes and a request 38 more, all times 1 + `max_duplicates`; an unanswered
-  one adds 50 (for unseen duplicates; listening).
+  one adds 50. A request also costs `reply_delay_s` (for unseen duplicates; listening).
 - A charge lasts 61 to 65 minutes. A missing reply's reservation lasts an hour longer, or from that gateway's
   next reply (for a fast clock; late replies).
 - Time between two runs counts in full while the kernel has not rebooted (for restarts).
@@ -64,6 +64,8 @@ class AirtimeBudget:
     def __init__(self, store: SensorStore, config: SensorConfig, clock: PersistentClock, boot: Boot) -> None:
         self._store, self._host, self._copy_count = store, store.host, 1 + config.max_duplicates
         self.capacity_bytes = int(config.seconds_per_hour * config.bits_per_second / 8)
+        delay_bytes = math.ceil(config.reply_delay_s * config.bits_per_second / 8)
+        self._listening_bytes = self._copy_count * LISTENING_BYTES + delay_bytes  # per request
         # A small budget gets small blocks, so that a few lost replies do not reserve all of it.
         affordable_bytes = self.capacity_bytes // (8 * self._copy_count)
         self.max_datagram_bytes = max(MIN_DATAGRAM_BYTES, min(config.max_datagram_bytes, affordable_bytes))
@@ -117,9 +119,7 @@ class AirtimeBudget:
 
         Sync before sending.
         """
-        request_cost = self._copy_count * LISTENING_BYTES + sum(
-            self.get_cost_bytes(len(data)) for data in burst
-        )
+        request_cost = self._listening_bytes + sum(self.get_cost_bytes(len(data)) for data in burst)
         share_bytes = self.get_cost_bytes(client.get_reply_limit_bytes())
         # A gateway answers a protected request once, but sends an unprotected error for each copy.
         error_cost = self._copy_count * self.get_cost_bytes(MAX_SHORT_REPLY_BYTES)

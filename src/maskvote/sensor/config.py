@@ -73,6 +73,7 @@ class SensorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     seconds_per_hour: Annotated[float, msgspec.Meta(gt=0, le=3600)] = 30.0
     max_datagram_bytes: Annotated[int, msgspec.Meta(ge=64, le=65000)] = 1024
     max_duplicates: Annotated[int, msgspec.Meta(ge=0, le=8)] = 1
+    reply_delay_s: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.0
     reply_timeout_s: Duration | None = None
     attempts_per_gateway: Annotated[int, msgspec.Meta(ge=1, le=16)] = 4
     max_burst_length: Annotated[int, msgspec.Meta(ge=1, le=MAX_BURST_LENGTH)] = MAX_BURST_LENGTH
