@@ -34,14 +34,14 @@ CoAP codes that those sensors discard. This replaces the reserved layouts of [th
 | 20 gateway change | likewise | the held one is older |
 | 21 secret change | likewise | the held one is older |
 | 22 key request | empty | the cloud lacks the sensor's own key |
+| 23 round broadcast | see [broadcasts](../docs/reference/broadcast.md#format) | the sensor has capability 0x02, and a broadcast replaces its download |
 
 Reply kinds 4 to 6 had another meaning up to 0.3.0, whose sensors never ask for them. Low kinds save two bytes in every poll.
 
 | Capability bit | Of a sensor | Of a gateway |
 |---|---|---|
 | 0x01 | sends report extensions | accepts them |
-| 0x02 | takes versions from broadcast rounds | sends them |
-| 0x04 | votes in granted slots | grants them |
+| 0x02 | takes versions from broadcast rounds, and votes in its slot | sends them |
 | 0x08 | downloads model settings | |
 | 0x10 | follows gateway changes | |
 | 0x20 | follows root records and secret changes | |
@@ -84,14 +84,9 @@ A **run** is `start (varint) || duration (varint) || a frame hash per frame`, wi
 | 4 release delta | the base release's number (varint), and then as kind 1 |
 | 5 other model's release | the model's ID prefix (4), and then as kind 1 |
 | 6 access | the seconds over which sensors without a sleep spread their first contacts (varint). A sensor that has stored its signal settings, but lost its clock, takes the time from this header |
-| 8 round | varints: round number, attempt, ticks to the deadline, ticks to the next round's header; then the round section of a reply |
-| 9 version, 10 teacher | as kind 5, with a prefix of zeros for the first model. The object is reply sections |
-| 11 invited | ascending sensor indexes as varint gaps. A sensor's rank is its position in the list |
-| 12 slots | varints: ticks to the first request slot, ticks per slot, ticks to the first grant, ticks per vote frame. Vote frames start at least 12 s after the version |
-| 13 receipts | the previous round's number (varint), and two bits per rank: 0 none, 1 received, 2 saved |
 
-Kinds 4 to 13, and codes 0.08 to 0.10 for a slot request, a grant and a vote frame, are assigned for later steps. A round's header follows no signal: pages or the previous header give its time.
-A vote in a slot has the keys of an OSCORE context whose ID context is `header nonce || occasion (4) || 8 random bytes of the sensor || its datagram limit`, and the gateway accepts it only in that round.
+Kinds 4 to 6 are assigned for later steps. The first layout also had header kinds for a round's version, its invited sensors, slots and receipts. [Broadcast rounds](broadcast-rounds.md) need none of them: reply section 23 announces the
+fragments and the sensor's slot under OSCORE.
 
 Sensor s is on page `s mod page count`, with the rank `s div page count`. A **page entry** only advances the next wake, which is an ordinary fetch.
 

@@ -1,8 +1,9 @@
-"""Fuzz targets for the wake-up signal: its codecs, and the timing that a lying gateway can cause."""
+"""Fuzz targets for the codecs of the wake-up signal and of broadcast rounds, and for the signal's timing."""
 
 from contextlib import suppress
 
 from maskvote.protocol import signals
+from maskvote.protocol.round_broadcasts import decode_round_announcement, encode_round_announcement
 from maskvote.protocol.signal_headers import verify_header
 from maskvote.sensor.signal_track import SignalTrack
 from tests.fuzz.target import Target
@@ -24,6 +25,15 @@ def check_signal_header(data):
         assert all(run.hashes for run in (header.fragments, header.pages) if run)
 
 
+def check_round_announcement(data):
+    with suppress(ValueError):
+        announcement = decode_round_announcement(data)
+        assert decode_round_announcement(encode_round_announcement(announcement)) == announcement
+        announcement.checks.is_fragment_valid(
+            announcement.lead_ticks % 2**16, bytes(announcement.checks.layout.fragment_size_bytes)
+        )
+
+
 def check_signal_track(data):
     """`data` is two clock readings and the settings. Every outcome moves the next check forward."""
     try:
@@ -41,6 +51,7 @@ def check_signal_track(data):
 
 
 TARGETS = {
+    "round_announcement": Target(check_round_announcement, lambda: [b"\1\2\3\x10\x08keyabcd"], 256),
     "signal_frame": Target(
         check_signal_frame,
         lambda: [vectors.PAGE, b"\x50\x05\0\0\xff\7id\1\2", b"\x50\x06\0\0\xff\7\x12part"],

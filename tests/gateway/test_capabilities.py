@@ -28,7 +28,9 @@ def test_a_gateway_states_its_capabilities_only_on_request(offered):
     client = RawClient(RadioNetwork())
     assert Section.CAPABILITIES not in send_fetch(client, {})
     sections = send_fetch(client, {RequestSection.CAPABILITIES: offered})
-    assert sections[Section.CAPABILITIES] == encode_varint(Capability.REPORT_EXTENSIONS)
+    assert sections[Section.CAPABILITIES] == encode_varint(
+        Capability.REPORT_EXTENSIONS | Capability.BROADCAST_ROUNDS
+    )
 
 
 def test_unknown_request_sections_are_skipped():

@@ -39,12 +39,11 @@ class CarrierReceiver(Receiver):
 class SignalNetwork(BroadcastNetwork):
     """`alter_frame` and `has_carrier` can be replaced. `sent` has (time, gateway, datagram) of each frame."""
 
-    def __init__(self, radio=(), **options):
+    def __init__(self, radio=(), settings=None, **options):
         self.sent, self._carrier_ends_s = [], {0: 0.0, 1: 0.0}
         defaults = {"poll_interval_s": POLL_INTERVAL_S, "gateway_duty_cycle": 0.1}
-        super().__init__(
-            settings=replace(SETTINGS, mask_bits_per_weight=1), radio=defaults | dict(radio), **options
-        )
+        settings = settings or replace(SETTINGS, mask_bits_per_weight=1)
+        super().__init__(settings=settings, radio=defaults | dict(radio), **options)
 
     def start_gateway(self, index, store=None):
         super().start_gateway(index, store)

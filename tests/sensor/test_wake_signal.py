@@ -7,6 +7,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from maskvote.gateway.signal_occasions import OccasionBuilder
 from maskvote.protocol import signals
 from maskvote.protocol.signals import HeaderPart, Page, Signal, decode_signal_frame, encode_signal_frame
 from maskvote.sensor.signal_listener import MAX_SAMPLE_SHARE
@@ -229,6 +230,21 @@ def test_an_attack_on_the_signal_leaves_the_poll_and_the_budget(attack):
     network.clock.advance_time(LONGEST_SLEEP_S)
     assert agent.release == network.release and not agent.host.counters["signal_news_received"]
     assert get_worst_hour_s(network, agent) <= 10
+
+
+def test_a_primary_that_signs_wrong_fragments_does_not_spoil_the_standbys(monkeypatch):
+    network, agent = prepare_rollback()
+    select_fragments = OccasionBuilder._select_fragments
+
+    def forge_one_fragment(builder, plan, occasion):
+        frames = select_fragments(builder, plan, occasion)
+        is_primary = builder._windows.gateway_index == 0
+        return [frames[-1][:-8] + bytes(8)] if is_primary else frames
+
+    monkeypatch.setattr(OccasionBuilder, "_select_fragments", forge_one_fragment)
+    network.roll_back()
+    network.clock.advance_time(FIRST_OCCASIONS_S)
+    assert agent.release == network.release
 
 
 def test_a_gateway_that_announces_constant_checks_exceeds_no_budget_and_hides_no_news(monkeypatch):

@@ -11,10 +11,16 @@ from maskvote.aggregation.rule_state import DISTRICT_DTYPE
 from maskvote.aggregation.weights import compute_vote_weights, count_invited_votes, limit_district_weights
 from maskvote.model.phases import build_phases
 from maskvote.simulation.scenario import draw_district_sizes
-from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT, CohortIndex, advance_cohort
+from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT, CohortIndex, advance_cohort, limit_plan
 from maskvote.training.cohort_allocation import count_effective_votes, sum_channel_loads
-from maskvote.training.plan import MAX_DEFAULT_PERIOD_S, PERIOD_STEP_S, USED_VOTE_SHARE, Schedule
-from maskvote.training.plan_radio import VOTE_OCCUPANCY, estimate_downlink_airtimes, estimate_transfer_s
+from maskvote.training.plan import MAX_DEFAULT_PERIOD_S, PERIOD_STEP_S, USED_VOTE_SHARE, Planner, Schedule
+from maskvote.training.plan_radio import (
+    VOTE_OCCUPANCY,
+    RadioSettings,
+    estimate_airtimes,
+    estimate_downlink_airtimes,
+    estimate_transfer_s,
+)
 from maskvote.training.round_counts import choose_round_counts
 from tests.training.test_plan import FULL_SIZE, UNLICENSED, create_planner
 
@@ -150,3 +156,28 @@ def test_the_plan_allows_for_the_largest_measured_version():
     planner = create_planner([10], max_datagram_bytes=255)
     version_s = estimate_transfer_s(planner.radio.bits_per_second, 255, 1729)
     assert estimate_downlink_airtimes(planner.radio, planner.airtimes).vote_s > version_s
+
+
+@pytest.mark.parametrize(("vote_bit_count", "has_teacher"), [(4642, True), (15074, False)])
+def test_broadcast_rounds_shorten_the_period_within_the_duty_cycle(vote_bit_count, has_teacher):
+    sizes = np.array(METRO)
+    cells, gateways = (
+        np.stack([sizes, sizes // 60, sizes // 300], 1),
+        [(i, (i + 1) % 200) for i in range(200)],
+    )
+    periods_s, lengths = [], []
+    for has_broadcast_rounds in False, True:
+        radio = RadioSettings(
+            20000, 30, 1, 255, 0.1, "239.255.0.1:5684", has_broadcast_rounds=has_broadcast_rounds
+        )
+        planner = Planner(
+            cells, gateways, radio, estimate_airtimes(radio, vote_bit_count, 15074), None, has_teacher
+        )
+        schedule = planner.choose_valid_schedule(build_phases(60, 60), None, None)
+        assert schedule.cohort_size == 560 and planner.estimate_cost(schedule).vote_duty_cycle < 0.09
+        plan = planner.build_cohort(schedule, 1).plan
+        slower = planner.build_cohort(replace(schedule, cohort_size=500), 1).plan
+        limited = limit_plan(plan, slower, planner.get_cell_sizes(schedule.phases[0].kind))
+        periods_s.append(schedule.round_period_s)
+        lengths.append({*plan.get_cells()["length"].tolist(), *limited.get_cells()["length"].tolist()})
+    assert periods_s[0] >= 190 and periods_s[1] == 90 and lengths == [{2}, {3}]

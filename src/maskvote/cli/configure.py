@@ -9,6 +9,7 @@ from maskvote.cli.operator_options import FleetSession
 from maskvote.cli.output import print_json
 from maskvote.cli.radio_options import (
     BroadcastAddress,
+    BroadcastRounds,
     CommonChannel,
     GatewayDutyCycle,
     validate_radio_options,
@@ -67,6 +68,7 @@ def run_configure_command(
     gateway_duty_cycle: GatewayDutyCycle = None,
     broadcast_address: BroadcastAddress = None,
     has_common_channel: CommonChannel = None,
+    has_broadcast_rounds: BroadcastRounds = None,
     poll_interval_s: Annotated[
         float | None, typer.Option(help="Seconds between an idle sensor's polls. 0: fit the fleet.")
     ] = None,
@@ -110,6 +112,7 @@ def run_configure_command(
         retrain_labelled_sensors,
         retrains_on_drift,
         has_common_channel=has_common_channel,
+        has_broadcast_rounds=has_broadcast_rounds,
         check_interval_s=check_interval_s,
     )
     if command != Configure():

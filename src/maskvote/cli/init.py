@@ -11,6 +11,7 @@ import typer
 from maskvote.atomic_files import create_directory, require_empty_directory
 from maskvote.cli.radio_options import (
     BroadcastAddress,
+    BroadcastRounds,
     CommonChannel,
     GatewayDutyCycle,
     validate_radio_options,
@@ -66,6 +67,7 @@ def run_init_command(
     gateway_duty_cycle: GatewayDutyCycle = DEFAULT_DUTY_CYCLE,
     broadcast_address: BroadcastAddress = None,
     has_common_channel: CommonChannel = True,
+    has_broadcast_rounds: BroadcastRounds = False,
     time_zone: Annotated[
         str | None,
         typer.Option(envvar="MASKVOTE_TIME_ZONE", help="Such as Europe/Oslo. Default: this machine's."),
@@ -95,6 +97,7 @@ def run_init_command(
         gateway_duty_cycle=gateway_duty_cycle or DEFAULT_DUTY_CYCLE,
         broadcast_address=validate_radio_options(gateway_duty_cycle, broadcast_address) or "",
         has_common_channel=bool(has_common_channel),
+        has_broadcast_rounds=bool(has_broadcast_rounds),
     )
     require_empty_directory(output_directory)
     time_zone = parse_time_zone(_get_local_time_zone() if time_zone is None else time_zone)

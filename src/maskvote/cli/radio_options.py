@@ -16,6 +16,13 @@ BroadcastAddress = Annotated[
     str | None,
     typer.Option(help="Multicast or broadcast HOST:PORT for releases. 'none': send them by unicast."),
 ]
+BroadcastRounds = Annotated[
+    bool | None,
+    typer.Option(
+        "--broadcast-rounds/--no-broadcast-rounds",
+        help="Busy gateways broadcast each round's version, so rounds are shorter. Needs sensors of 0.6.0.",
+    ),
+]
 CommonChannel = Annotated[
     bool | None,
     typer.Option(

@@ -1,4 +1,4 @@
-"""Builds each announced broadcast window, and transmits it and the signal's occasions (broadcast.md)."""
+"""Builds each announced broadcast window, and transmits all of a gateway's broadcasts (broadcast.md)."""
 
 import math
 from collections import deque
@@ -102,31 +102,43 @@ class WindowBuilder:
 
 
 class FrameSource:
-    """All frames that a gateway sends unasked. An occasion displaces the frames of a window that it meets."""
+    """All frames that a gateway sends unasked: rounds, occasions and windows. No two of them overlap.
+
+    A window's frames yield to both others, and otherwise the later one's frames yield.
+    """
 
     def __init__(self, intake: VoteIntake) -> None:
         self._intake, self._windows = intake, intake.broadcast_windows
         self._window_builder, self._occasions = WindowBuilder(intake), OccasionBuilder(intake)
-        self._occasion_end_s = -math.inf
+        self._busy_s = -math.inf, -math.inf  # the start and the end of the last round or occasion
 
     def get_next_start_s(self) -> float:
         """Return when to call `take_frames`, on the host's `duration_clock`, or infinity."""
-        return min(self._windows.get_next_start_s(), self._occasions.get_next_start_s())
+        return min(self._list_starts_s())
 
     def take_frames(self) -> list[TimedFrame]:
-        """Return the next window's or occasion's frames, if any."""
-        occasion_s, window_s = self._occasions.get_next_start_s(), self._windows.get_next_start_s()
-        if min(occasion_s, window_s) > self._intake.host.duration_clock.get_time_s() + MAX_LATENESS_S:
-            return []  # The one that was due has lapsed.
-        if occasion_s <= window_s:
+        """Return the frames that are due, if any."""
+        round_s, occasion_s, window_s = self._list_starts_s()
+        if (
+            start_s := min(round_s, occasion_s, window_s)
+        ) > self._intake.host.duration_clock.get_time_s() + MAX_LATENESS_S:
+            return []  # The occasion that was due has lapsed.
+        if start_s == round_s:
+            frames, self._windows.round_frames = self._windows.round_frames, []
+        elif start_s == occasion_s:
             frames = self._occasions.take_frames()
-            self._occasion_end_s = max(map(self._get_end_s, frames[-1:]), default=self._occasion_end_s)
-            return frames
-        return [
-            frame
-            for frame in self._window_builder.take_frames()
-            if self._occasion_end_s <= frame.time_s and self._get_end_s(frame) <= occasion_s
-        ]
+        else:
+            frames = self._window_builder.take_frames()
+            frames = [frame for frame in frames if self._get_end_s(frame) <= min(round_s, occasion_s)]
+        frames = [frame for frame in frames if not self._busy_s[0] <= frame.time_s < self._busy_s[1]]
+        if frames and start_s in (round_s, occasion_s):
+            self._busy_s = start_s, self._get_end_s(frames[-1])
+        return frames
+
+    def _list_starts_s(self) -> tuple[float, float, float]:
+        frames = self._windows.round_frames
+        round_s = frames[0].time_s if frames else math.inf
+        return round_s, self._occasions.get_next_start_s(), self._windows.get_next_start_s()
 
     def admit_frame(self, frame: TimedFrame) -> bool:
         """Call at the frame's time. Return whether to send it after the next sync."""

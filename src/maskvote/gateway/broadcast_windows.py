@@ -64,6 +64,7 @@ class BroadcastWindows:
         self._last_window_s = now_s = self.get_time_s()
         self._audiences = {key: value for key, value in stored.items() if 0 < key - now_s < 2 * MAX_SLEEP_S}
         self.on_change: Callable[[], None] | None = None
+        self.round_frames: list[TimedFrame] = []  # of the open round's broadcast, until they are taken
         self.signal_grid_s: tuple[int, int] | None = None  # the wake-up signal's phase and interval
 
     def get_address(self, radio: RadioSettings) -> str:
@@ -103,6 +104,11 @@ class BroadcastWindows:
             self.write_row()
             if self.on_change is not None:
                 self.on_change()
+
+    def set_round_frames(self, frames: list[TimedFrame]) -> None:
+        self.round_frames = frames
+        if self.on_change is not None:
+            self.on_change()
 
     def get_next_start_s(self) -> float:
         """Return the time of the next window's first beacon on the host's `duration_clock`, or infinity."""

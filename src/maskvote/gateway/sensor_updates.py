@@ -8,20 +8,25 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_announcer import BroadcastAnnouncer
+from maskvote.gateway.duty_cycle import Priority
+from maskvote.gateway.round_broadcaster import RoundBroadcaster
 from maskvote.gateway.sleep_limits import SleepLimits
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.gateway.wakes import MIN_OVERDUE_SLEEP, WakePlan, WakePlanner
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol import updates
 from maskvote.protocol.releases import CertifiedRelease
+from maskvote.protocol.round_broadcasts import ROUND_KINDS
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section
 from maskvote.protocol.signals import has_model_section
 from maskvote.protocol.varints import encode_varint
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome
+from maskvote.training.plan_round_broadcast import COMPUTATION_S
 
 MAX_PINNED_UPDATE_COUNT = 1024
-CAPABILITIES = messages.Capability.REPORT_EXTENSIONS
+CAPABILITIES = messages.Capability.REPORT_EXTENSIONS | messages.Capability.BROADCAST_ROUNDS
+MAX_DELTA_SHARE = 0.4  # of a round's broadcast. A voter that lacks less downloads it, if airtime is spare.
 _UNKNOWN_BASE = -1
 # The version is last, because the teacher and the release can be coded against it.
 _OMISSION_ORDER = Section.LABEL_PAGE, Section.SHARED_CLIPS, Section.TEACHER, Section.RELEASE, Section.VERSION
@@ -62,7 +67,7 @@ class UpdateCache:
     def __init__(self, intake: VoteIntake) -> None:
         self._intake, self._planner = intake, WakePlanner(intake)
         self._announcer = BroadcastAnnouncer(intake, self._planner)
-        self._sleep_limits = SleepLimits()
+        self._sleep_limits, self._rounds = SleepLimits(), RoundBroadcaster(intake)
         self._clock_id = intake.host.get_random_bytes(messages.CLOCK_ID_SIZE_BYTES)
         self._certified: CertifiedVersion | None = None
         self._versions: dict[int, bytes] = {}
@@ -101,7 +106,8 @@ class UpdateCache:
         sections |= report_sections | label_sections | announcement
         if participation is Participation.VOTE_NEEDED:
             sections |= self._build_review_sections(sensor_index, request)
-            if not plan.includes_release and (delay_s := self._defer_vote(sensor_index, sections, plan)):
+            sections, delay_s = self._plan_vote(sensor_index, request, sections, plan)
+            if delay_s:
                 sections = report_sections  # An announcement counts from the planned wake.
                 participation, plan = (
                     Participation.NOT_INVITED,
@@ -208,6 +214,41 @@ class UpdateCache:
         ):
             return replace(request, supports_release_base=False)
         return request
+
+    def _plan_vote(
+        self, sensor_index: int, request: FetchRequest, sections: dict[Section, bytes], plan: WakePlan
+    ) -> tuple[dict[Section, bytes], float]:
+        """Return the sections for a voter, and its sleep if it has to wait for them, or else 0.
+
+        In a broadcast round, a voter that could listen downloads only with spare airtime, and in time.
+        """
+        intake = self._intake
+        if plan.includes_release:
+            return sections, 0.0
+        can_listen = (
+            request.capabilities & messages.Capability.BROADCAST_ROUNDS and Section.VERSION in sections
+        )
+        if not can_listen or not self._planner.is_round_broadcast():
+            return sections, self._defer_vote(sensor_index, sections, plan)
+        data, size_bytes = self._encode_round(), sum(map(len, sections.values()))
+        is_spare = intake.duty_cycle.has_airtime(size_bytes, Priority.UNTRUSTED)
+        intake.admission.votes.admit_sensor(sensor_index, intake.host.duration_clock.get_time_s())
+        if not is_spare or size_bytes > MAX_DELTA_SHARE * len(data):
+            sleep_s = min(plan.sleep_s, intake.certified.version.max_sleep_s or plan.sleep_s)
+            if section := self._rounds.announce_broadcast(sensor_index, data, sleep_s):
+                kept = {kind: content for kind, content in sections.items() if kind not in ROUND_KINDS}
+                return kept | {Section.ROUND_BROADCAST: section}, 0.0
+        if is_spare and not 0 < intake.get_remaining_s() < COMPUTATION_S:
+            return sections, 0.0
+        intake.host.counters["votes_deferred"] += 1
+        return sections, self._planner.compute_retry_sleep_s(sensor_index)
+
+    def _encode_round(self) -> bytes:
+        """Return the round's sections for a voter with any held version, except the shared clips."""
+        request = FetchRequest(_UNKNOWN_BASE)
+        sections = self._encode_models(request, True, None) | self._build_review_sections(0, request)
+        sections.pop(Section.SHARED_CLIPS, None)
+        return messages.encode_sections(sections)
 
     def _defer_vote(self, sensor_index: int, sections: dict[Section, bytes], plan: WakePlan) -> float:
         """Return the sleep of a voter whose download has to wait, or 0."""

@@ -104,6 +104,16 @@ class SignalNews:
         assert self.plan is not None
         return math.ceil((time_s - self.get_occasion_s(0)) / self.plan.interval_s)
 
+    def find_clear_time_s(self, start_s: float, duration_s: float) -> float:
+        """Delay a transmission past an occasion that it could meet. The times are the `duration_clock`'s."""
+        if (plan := self.plan) is None or not self.has_listeners:
+            return start_s
+        offset_s = self._windows.offset_s + plan.signal_s / 2
+        occasion_s = (
+            self.get_occasion_s(self.find_occasion(start_s + offset_s - plan.max_airtime_s)) - offset_s
+        )
+        return occasion_s + plan.max_airtime_s if occasion_s < start_s + duration_s else start_s
+
     def get_settings(self) -> signals.SignalSettings:
         """Each gateway's check is its first occasion in a check interval of the cloud's clock."""
         plan = self.plan

@@ -60,6 +60,7 @@ class OccasionBuilder:
         self._planner = WakePlanner(intake)
         self._last_start_s = -math.inf  # of an occasion, on the clock of `_windows`
         self._due_occasion: int | None = None
+        self._announced_occasions: set[int] = set()  # earlier values too, which some sensors still hold
         self._encoded: tuple[CertifiedRelease, EncodedRelease, list[bytes]] | None = None
 
     def get_next_start_s(self) -> float:
@@ -121,6 +122,7 @@ class OccasionBuilder:
         due = None if delay_s is None else self._news.find_occasion(self._windows.get_time_s() + delay_s)
         if due is None or self._due_occasion is None or abs(due - self._due_occasion) > MAX_DUE_ERROR:
             self._due_occasion = due
+            self._announced_occasions = set() if due is None else self._announced_occasions | {due}
         return due is not None
 
     def _select_priority(
@@ -128,7 +130,7 @@ class OccasionBuilder:
     ) -> Priority | None:
         """Return None to leave the channel to the votes. Priority.UNTRUSTED takes only spare airtime."""
         intake, release_s = self._intake, self._news.release_s
-        starts = check, self._news.find_occasion(max(release_s, 0.0)), self._due_occasion or 0
+        starts = check, self._news.find_occasion(max(release_s, 0.0)), *self._announced_occasions
         is_busy = any(0 <= occasion - start < BUSY_OCCASION_COUNT for start in starts)
         is_paused = intake.schedule is not None and intake.schedule.is_paused
         is_voting = (

@@ -24,6 +24,10 @@ class VoteQueue:
         """Return the time at which the sensor's latest download was or will be admitted, or infinity."""
         return self._slots_s.get(sensor_index, math.inf)
 
+    def admit_sensor(self, sensor_index: int, now_s: float) -> None:
+        """Give its replies the priority of a download that has begun."""
+        self._slots_s[sensor_index] = now_s
+
     def defer_download(self, sensor_index: int, size_bytes: int, now_s: float, max_delay_s: float) -> float:
         """Return 0 if a reply with `size_bytes` of sections may be sent, or else the sensor's sleep.
 

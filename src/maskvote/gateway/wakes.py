@@ -6,7 +6,8 @@ Gateways know the review's invitations in advance, so its first round needs no w
 - First contact: when the sensor is switched on. Round 1 is extended by the time that the largest district
   needs for this. An invited sensor that abstains that early returns three periods before the deadline,
   since its labels follow its first report.
-- Vote: between 10% and 70% of the period, spread evenly over the district's invited sensors.
+- Vote: between 10% and 70% of the period, spread evenly over the district's invited sensors. If the
+  gateway broadcasts the round's version, the wakes end at 30%.
 - Poll: once per poll interval, evenly spread. During training, between 80% of a period and 6% of the next,
   away from the votes.
 - Release: the poll after the schedule's end. Each sensor has its own slot, 9 s apart at 20 kbit/s and a duty
@@ -22,6 +23,7 @@ invited. The round after `resume` waits for them.
 """
 
 import math
+import operator
 from typing import NamedTuple
 
 import numpy as np
@@ -33,7 +35,13 @@ from maskvote.protocol.cohorts import BACKOFF_FACTOR, FIRST_VOTE_PERIODS, UNLIMI
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import Participation
 from maskvote.protocol.votes import VoteStatus
+from maskvote.training.plan import USED_VOTE_SHARE
 from maskvote.training.plan_radio import compute_spacings, estimate_airtimes
+from maskvote.training.plan_round_broadcast import (
+    FETCH_WINDOW_LENGTH,
+    FETCH_WINDOW_START,
+    is_round_broadcast_needed,
+)
 
 # In round periods. Wake times start after the commit is expected, and leave time for retries and failover.
 WAKE_WINDOW_START, WAKE_WINDOW_LENGTH = 0.1, 0.6
@@ -67,6 +75,8 @@ class WakePlanner:
     def __init__(self, intake: VoteIntake) -> None:
         self._intake = intake
         self._parameters: ClusterParameters | None = None
+        self._round_key: tuple[object, object] | None = None
+        self._is_round_broadcast = False
 
     def plan_wake(self, sensor_index: int, is_abstaining: bool, lacks_release: bool) -> WakePlan:
         """Answer a fetch, and record an invited sensor's abstention."""
@@ -112,6 +122,44 @@ class WakePlanner:
         if not intake.certified.version.is_training:  # The slot replaces a poll.
             sleep_s = plan.max_sleep_s
         return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
+
+    def is_round_broadcast(self) -> bool:
+        """Whether the plan's votes, with those of the standby districts, need the version to be broadcast."""
+        intake = self._intake
+        key = intake.parameters, intake.certified
+        if self._round_key is None or not all(map(operator.is_, key, self._round_key)):
+            self._round_key, self._is_round_broadcast = key, self._decide_round_broadcast()
+        return self._is_round_broadcast
+
+    def compute_retry_sleep_s(self, sensor_index: int) -> float:
+        """Return the time to the sensor's fetch before the next round's broadcast."""
+        district, period_s = (
+            self._intake.districts.sensor_districts[sensor_index],
+            self._intake.parameters.round_period_s,
+        )
+        offset = FETCH_WINDOW_START + FETCH_WINDOW_LENGTH * district.get_wake_phase(
+            district.positions[sensor_index]
+        )
+        return self._intake.get_remaining_s() % period_s + offset * period_s
+
+    def _decide_round_broadcast(self) -> bool:
+        intake, settings = self._intake, self._intake.parameters.settings
+        radio = intake.parameters.radio
+        if (
+            radio is None
+            or radio.has_broadcast_rounds is not True
+            or not intake.broadcast_windows.get_address(radio)
+        ):
+            return False
+        airtimes = estimate_airtimes(radio, settings.vote_bit_count, settings.mask_bit_count)
+        download_s = airtimes.version_s + airtimes.teacher_s * bool(intake.review.kind.teacher_number)
+        vote_count = USED_VOTE_SHARE * sum(
+            float(district.invitations.cohort.plan.compute_shares()[district.strata].sum())
+            for district in intake.districts
+        )
+        return is_round_broadcast_needed(
+            radio, download_s, airtimes.upload_s, vote_count, intake.parameters.round_period_s
+        )
 
     def list_vote_sleeps(self, district: ServedDistrict, earliest_s: float) -> list[tuple[int, float]]:
         """Return (sensor index, time to its vote) for each sensor that must vote before its next poll.
@@ -168,9 +216,10 @@ class WakePlanner:
             # An earlier wake stays, since the last labelled round invites further sensors if it is delayed.
             if review_periods <= periods:
                 periods, invitations = review_periods, review
-        sleep_s = period_s * compute_vote_sleep(
-            periods, remaining_s / period_s, district.get_wake_phase(position, invitations)
-        )
+        phase = district.get_wake_phase(position, invitations)
+        if self.is_round_broadcast():  # Both windows have the same start.
+            phase *= FETCH_WINDOW_LENGTH / WAKE_WINDOW_LENGTH
+        sleep_s = period_s * compute_vote_sleep(periods, remaining_s / period_s, phase)
         if self._intake.schedule is not None and self._intake.schedule.is_paused:
             sleep_s = max(sleep_s, period_s * math.floor(BACKOFF_FACTOR * -remaining_s / period_s))
         is_due = (

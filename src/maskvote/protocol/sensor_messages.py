@@ -92,6 +92,7 @@ class Section(IntEnum):
     OMITTED = 14
     BROADCAST = 15
     SLEEP_LIMIT = 19
+    ROUND_BROADCAST = 23
 
 
 class RequestSection(IntEnum):
@@ -112,6 +113,7 @@ class Capability(IntFlag):
     """What one end of a session supports. The other end ignores the bits that it does not know."""
 
     REPORT_EXTENSIONS = 0x01
+    BROADCAST_ROUNDS = 0x02
 
 
 class Challenge(msgspec.Struct, frozen=True):
@@ -148,6 +150,7 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     sections: dict[RequestSection, bytes] = {}
     # It decodes a release against the held one. It is sent only with `specification`, for the session.
     supports_release_base: bool = False
+    capabilities: int = 0  # Likewise, as a section.
 
 
 class FetchReply(msgspec.Struct, frozen=True, gc=False):
@@ -267,6 +270,9 @@ def get_specification_prefix(settings: TrainingSettings) -> bytes:
 
 
 def encode_fetch_request(request: FetchRequest) -> bytes:
+    sections = request.sections
+    if request.capabilities and request.specification:
+        sections = sections | {RequestSection.CAPABILITIES: encode_varint(request.capabilities)}
     integers = msgspec.structs.astuple(request)[: len(_INTEGER_FLAGS)]
     flags = (
         sum(flag for flag, value in zip(_INTEGER_FLAGS, integers, strict=True) if value)
@@ -279,10 +285,10 @@ def encode_fetch_request(request: FetchRequest) -> bytes:
         | request.is_last_resort * _LAST_RESORT_FLAG
         | bool(request.specification) * _SPECIFICATION_FLAG
         | bool(request.specification and request.supports_release_base) * _RELEASE_BASE_FLAG
-        | bool(request.supports_sections or request.sections or request.prefers_broadcast) * _SECTIONS_FLAG
+        | bool(request.supports_sections or sections or request.prefers_broadcast) * _SECTIONS_FLAG
     )
     fields = encode_varints(flags, *filter(None, integers)) if flags else b""
-    return fields + request.specification + encode_sections(request.sections)
+    return fields + request.specification + encode_sections(sections)
 
 
 @lru_cache(maxsize=64)  # Most sensors of a round send one of a few requests.
@@ -362,6 +368,11 @@ def decode_sections(data: bytes, kind_type: type[_Kind]) -> dict[_Kind, bytes]:
         with suppress(ValueError):
             sections[kind_type(first_kind + remainder)] = content
     return sections
+
+
+def decode_capabilities(data: bytes) -> int:
+    """Further bytes are ignored."""
+    return PayloadReader(data).read_varint()
 
 
 def encode_clock_reading(reading: ClockReading) -> bytes:

@@ -19,7 +19,7 @@ _CLOUD_NAMES = """
 """
 _GATEWAY_NAMES = """
     broadcast_announcements broadcast_bytes broadcast_frames broadcast_frames_dropped broadcast_windows
-    signals signals_suppressed
+    round_announcements round_broadcasts signals signals_suppressed
     radio_bytes radio_datagrams radio_send_errors rejected_conflicting_vote rejected_foreign_ballot
     rejected_forked_version rejected_header_signature rejected_invalid_certificate rejected_malformed_copy
     rejected_malformed_datagram rejected_malformed_request rejected_missing_block

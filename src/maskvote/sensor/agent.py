@@ -5,7 +5,7 @@ from enum import Enum
 from functools import partial
 
 from maskvote.protocol.releases import Release
-from maskvote.protocol.sensor_messages import FetchReply, Participation, Vote
+from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section, Vote
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import VoteStatus
 from maskvote.runtime.host import Host
@@ -24,6 +24,7 @@ from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.report_queries import send_backlog
 from maskvote.sensor.reporter import Reporter
 from maskvote.sensor.review_inputs import ReviewInputs
+from maskvote.sensor.round_listener import RoundListener
 from maskvote.sensor.signal_listener import SignalListener
 from maskvote.sensor.state import SensorStore
 from maskvote.sensor.wake_timing import WakeTiming
@@ -38,6 +39,7 @@ class WakeResult(Enum):
     UNREACHABLE = 5
     OVER_BUDGET = 6
     LISTENED = 7  # to a broadcast window or for the wake-up signal, without a fetch
+    VERSION_ANNOUNCED = 8  # The vote is needed, and its version comes by broadcast.
 
 
 DoneCallback = Callable[[WakeResult], None]
@@ -84,6 +86,7 @@ class SensorAgent:
         self.signal = SignalListener(
             store, config, enrollment.cluster_id, self.models, self.budget, self.timing, self.listener
         )
+        self.rounds = RoundListener(store, config, self.budget)
         self._fetcher = Fetcher(
             store,
             enrollment,
@@ -95,6 +98,7 @@ class SensorAgent:
             self.votes,
             self.listener,
             self.signal,
+            self.rounds,
             self.device,
         )
         self._last_gateway: int | None = None
@@ -129,6 +133,7 @@ class SensorAgent:
         self._link.cancel_wait()
         self.listener.stop()
         self.signal.stop()
+        self.rounds.stop()
         self._save_clocks()
 
     def fetch(self, on_done: DoneCallback) -> None:
@@ -143,6 +148,31 @@ class SensorAgent:
     def receive_broadcast(self, on_done: DoneCallback) -> None:
         """Call this at `listener.get_window_time_s()`, outside a wake."""
         self.listener.start_window(partial(self._finish_window, on_done))
+
+    def receive_round(self, on_done: DoneCallback) -> None:
+        """Call this at `rounds.get_start_s()`. The result is VOTE_NEEDED if the version has arrived."""
+
+        def apply_sections(gateway_index: int, sections: dict[Section, bytes] | None) -> None:
+            held = FetchRequest(self.models.base.number, held_release=self.models.verified_release_number)
+            is_received = sections is not None and self._fetcher.apply_models(gateway_index, held, sections)
+            self.host.counters["rounds_received" if is_received else "rounds_missed"] += 1
+            result = (
+                WakeResult.VOTE_NEEDED if is_received and self.version.is_training else WakeResult.LISTENED
+            )
+            if result is WakeResult.LISTENED:
+                self.next_wake_s = min(self.next_wake_s, self.rounds.slot_s)
+            self._save_clocks()
+            self.host.call_after_sync(partial(self._deliver_result, on_done, result))
+
+        self.rounds.start_reception(apply_sections)
+
+    def submit_vote_in_slot(self, payload: bytes, on_done: DoneCallback) -> None:
+        """Call this at `rounds.slot_s`. After the deadline, a fetch first asks whether the round is open."""
+        if self.host.duration_clock.get_time_s() < self.timing.deadline_s:
+            return self.submit_vote(payload, on_done)
+        if self.votes.get_vote(self.version) is None:
+            self.votes.store_vote(self.version, payload)
+        self.fetch(on_done)
 
     def check_signal(self, on_done: DoneCallback) -> None:
         """Call this at `signal.get_check_time_s()`, outside a wake."""
@@ -193,6 +223,8 @@ class SensorAgent:
         self.schedule_alarm_report()
         self.votes.record_outcomes(reply, self.version.number)
         vote = self.votes.get_vote(self.version)
+        if Section.ROUND_BROADCAST in reply.sections:  # The held version is an earlier one.
+            return WakeResult.VERSION_ANNOUNCED
         if participation is Participation.NOT_INVITED or not self.version.is_training:
             return WakeResult.NOT_INVITED
         # A gateway that was told an older version may have answered for that version's round.

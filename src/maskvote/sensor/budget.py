@@ -166,9 +166,11 @@ class AirtimeBudget:
             self._store.record_event("ledger_corrected", missing_bytes=missing_bytes)
             self.save_rows()
 
-    def reserve_listening(self, gateway_index: int, size_bytes: int) -> Reservation:
-        """Reserve the time of up to `size_bytes` for a broadcast window. Sync before listening."""
-        room_bytes = self.get_available_bytes() - math.ceil((1 - MAX_LISTENING_SHARE) * self.capacity_bytes)
+    def reserve_listening(
+        self, gateway_index: int, size_bytes: int, max_share: float = MAX_LISTENING_SHARE
+    ) -> Reservation:
+        """Reserve the time of up to `size_bytes`, within `max_share` of the budget. Sync before listening."""
+        room_bytes = self.get_available_bytes() - math.ceil((1 - max_share) * self.capacity_bytes)
         size_bytes, slot = max(0, min(size_bytes, room_bytes)), self._ledger.get_slot(RESERVATION_LIFETIME_S)
         self._add_charge(gateway_index, slot, size_bytes)
         self._ledger.reservation_count += 1

@@ -29,6 +29,7 @@ from maskvote.sensor.pending_votes import PendingVotes
 from maskvote.sensor.report_queries import finish_reports, send_backlog
 from maskvote.sensor.reporter import Reporter
 from maskvote.sensor.review_inputs import ReviewInputs
+from maskvote.sensor.round_listener import RoundListener
 from maskvote.sensor.signal_listener import SignalListener
 from maskvote.sensor.state import SensorStore
 
@@ -52,6 +53,7 @@ class Fetcher:
     votes: PendingVotes
     listener: BroadcastListener
     signal: SignalListener
+    rounds: RoundListener
     device: DeviceStatus
     is_revoked: bool = False  # All gateways have said so, with authentication, in the last failed fetch.
     _consulted: tuple[int, ...] = ()  # the gateways whose usage this run has applied
@@ -59,6 +61,7 @@ class Fetcher:
     def fetch_reply(self, is_abstaining: bool) -> Task[tuple[int, FetchReply] | Failure]:
         """Send the due reports, and apply a reply. Return it with its gateway's index."""
         link, plan = self.link, self._plan_attempts()
+        self.rounds.discard_plan()
         urgent = [] if link.timing.is_in_outage else self.reporter.list_urgent_gateways()
         for index in link.failover.list_gateways(plan[0][0]):
             link.clients[index].is_urgent = index in self.reporter.list_urgent_gateways()
@@ -99,6 +102,7 @@ class Fetcher:
                     link.failover.record_check(index, link.timing.handle_reply(reply) or is_suspect)
                     self.listener.handle_reply(index, reply, header_time_s, request.prefers_broadcast)
                     self.signal.handle_reply(index, reply, header_time_s)
+                    self.rounds.handle_reply(index, reply, header_time_s, link.timing.round_period_s)
                     return index, reply
                 plan, replies = [(other, None) for other in link.failover.list_gateways(index)], {}
         self._record_refusals()
@@ -160,6 +164,7 @@ class Fetcher:
             sections=self.review.build_request_sections(is_abstaining),
             supports_sections=True,
             supports_release_base=True,
+            capabilities=0 if self.rounds.receiver is None else messages.Capability.BROADCAST_ROUNDS,
             specification=messages.get_specification_prefix(self.enrollment.parameters.settings),
         )
 
@@ -177,13 +182,17 @@ class Fetcher:
         self, gateway_index: int, request: FetchRequest, sections: dict[Section, bytes]
     ) -> bool:
         """Return False if the reply is refused."""
-        models = self.models
         self.link.unanswered.confirm_request()
         self.device.confirm_request()
+        return self.apply_models(gateway_index, request, sections)
+
+    def apply_models(self, gateway_index: int, held: FetchRequest, sections: dict[Section, bytes]) -> bool:
+        """Return False if a section is refused. `held` has the numbers of the models before."""
+        models = self.models
         if reason := models.apply_sections(sections) or self.review.apply_sections(sections):
             self.store.host.counters[f"rejected_{reason}"] += 1
             self.link.failover.record_failure(gateway_index)
-        if models.base.number > request.held_version or models.verified_release_number > request.held_release:
+        if models.base.number > held.held_version or models.verified_release_number > held.held_release:
             self.link.discard_downloads()  # The other gateway's is coded against the earlier models.
         return reason is None
 

@@ -89,7 +89,9 @@ class SensorProcess:
         }
         radio, address = enrollment.parameters.radio, config.broadcast_address
         if address := radio.broadcast_address if radio and address is None else address:
-            agent.listener.receiver = BroadcastSocket(address, config.max_datagram_bytes)
+            agent.listener.receiver = agent.rounds.receiver = BroadcastSocket(
+                address, config.max_datagram_bytes
+            )
             if config.carrier_path is not None and not agent.clock.can_power_off:
                 agent.signal.attach_receiver(
                     CarrierSocket(address, config.max_datagram_bytes, config.carrier_path)

@@ -3,6 +3,7 @@
 In these situations the next wake differs from the given time:
 
 - A batch could start an alarm: soon.
+- A round's broadcast has not arrived: in the sensor's vote slot.
 - A page of the wake-up signal lists the sensor: at the page's time.
 - Vote not `saved`: halfway to the deadline; if it is not even `received`, within a period.
 - Invited before the first scan has ended: when that scan ends.
@@ -21,6 +22,7 @@ that the device was off for the printed seconds.
 """
 
 from collections.abc import Callable
+from functools import partial
 from operator import itemgetter
 
 from maskvote.protocol.versions import Version
@@ -77,8 +79,10 @@ class WakeScheduler:
             self._sleep_until(min(self._wake_s, self._agent.next_wake_s))
 
     def get_sleep_s(self) -> float:
-        """Return the time to the next wake, or 0 during one."""
-        return 0.0 if self._wake_s is None else max(0.0, self._wake_s - self._clock.get_time_s())
+        """Return the time to the next wake, or 0 during one and before a round's broadcast."""
+        if self._wake_s is None or self._agent.rounds.get_start_s() < self._wake_s:
+            return 0.0
+        return max(0.0, self._wake_s - self._clock.get_time_s())
 
     def _sleep_until(self, wake_s: float) -> None:
         self._wake_s = wake_s
@@ -88,7 +92,13 @@ class WakeScheduler:
             (self._agent.signal.get_check_time_s(), self._start_check),
             key=itemgetter(0),
         )
+        if (round_s := self._agent.rounds.get_start_s()) < wake_s:  # The other two can wait for it.
+            time_s, start = round_s, self._start_round
         self._timer = self._clock.call_later(max(0.0, time_s - self._clock.get_time_s()), start)
+
+    def _start_round(self) -> None:
+        self._wake_s = None
+        self._agent.receive_round(self._handle_result)
 
     def _start_check(self) -> None:
         self._wake_s = None
@@ -114,6 +124,9 @@ class WakeScheduler:
                 agent.is_abstaining, agent.review.has_clips = True, False
             if payload is None:  # The round would otherwise wait for this invitation.
                 agent.fetch(self._handle_result)
+            elif (delay_s := agent.rounds.slot_s - self._clock.get_time_s()) > 0:
+                submit_vote = partial(agent.submit_vote_in_slot, payload, self._handle_result)
+                self._timer = self._clock.call_later(delay_s, submit_vote)
             else:
                 agent.submit_vote(payload, self._handle_result)
             return

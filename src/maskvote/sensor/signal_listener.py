@@ -72,6 +72,7 @@ class _Gateway:
     track: SignalTrack
     used_check: int = -1
     used_s: float = 0.0
+    partial_object: tuple[BroadcastObject, FragmentSet] | None = None  # so that neither spoils the other's
 
 
 class SignalListener:
@@ -85,7 +86,6 @@ class SignalListener:
         "_gateways",
         "_is_asking",
         "_models",
-        "_partial_object",
         "_receiver",
         "_savings_starts_s",
         "_store",
@@ -108,7 +108,6 @@ class SignalListener:
         self._receiver: CarrierReceiver | None = None
         self._gateways: dict[int, _Gateway] = {}
         self._check: _Check | None = None
-        self._partial_object: tuple[BroadcastObject, FragmentSet] | None = None
         self._savings_starts_s, self._is_asking = dict[int, float](), False
 
     def attach_receiver(self, receiver: CarrierReceiver) -> None:
@@ -233,12 +232,13 @@ class SignalListener:
         content, run = header.release, header.fragments
         if content is None or run is None or not self._windows.can_use_object(content):
             return is_complete
-        if self._partial_object is None or self._partial_object[0] != content:
-            self._partial_object = content, FragmentSet(content.layout)
-        fragments = self._partial_object[1]
+        gateway = self._gateways[index]
+        if gateway.partial_object is None or gateway.partial_object[0] != content:
+            gateway.partial_object = content, FragmentSet(content.layout)
+        fragments = gateway.partial_object[1]
         if not (yield from receiver.receive_fragments(header, run, fragments)):
             return False
-        self._partial_object = None
+        gateway.partial_object = None
         # An invalid release under a valid header is the gateway's lie, and would only come again.
         if self._windows.apply_object(fragments):
             self._windows.discard_plan()

@@ -98,6 +98,7 @@ class RadioTable(Table, frozen=True, kw_only=True):
     gateway_duty_cycle: Annotated[float, Meta(ge=MIN_DUTY_CYCLE, le=1)] = DEFAULT_DUTY_CYCLE
     broadcast: bool = True
     common_channel: bool = True
+    broadcast_rounds: bool = False
     check_interval_s: Annotated[int, Meta(ge=0, le=86400)] = DEFAULT_CHECK_INTERVAL_S
     polling_share: Share = 0.0
     slow_share: Share = 0.0

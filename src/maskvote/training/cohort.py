@@ -178,26 +178,34 @@ def build_cohort(
     cell_sizes: Sizes,
     round_count: int,
     poll_interval_s: float,
+    extra_round_count: int = 0,
 ) -> Cohort:
     """Return the cohort of a schedule's first round.
 
     `shares` float[D, STRATUM_COUNT] is the votes per round to invite from each sensor, at most 1.
+    Each invitation lasts `extra_round_count` rounds longer than EXPECTED_TURNOUT needs.
     """
     shares = np.clip(shares, 1 / RING_SIZE, 1)
-    return Cohort(
-        _build_plan(key, shares, choose_vote_limits(shares, round_count), cell_sizes, poll_interval_s)
-    )
+    vote_limits = choose_vote_limits(shares, round_count)
+    return Cohort(_build_plan(key, shares, vote_limits, cell_sizes, poll_interval_s, extra_round_count))
 
 
 def _build_plan(
-    key: int, shares: NDArray[np.float64], vote_limits: Sizes, cell_sizes: Sizes, poll_interval_s: float
+    key: int,
+    shares: NDArray[np.float64],
+    vote_limits: Sizes,
+    cell_sizes: Sizes,
+    poll_interval_s: float,
+    extra_round_count: int,
 ) -> CohortPlan:
     rates = np.maximum(1, np.floor(RING_SIZE * shares / vote_limits))
     mean_shares = (shares * cell_sizes).sum(0) / np.maximum(1, cell_sizes.sum(0))
     cells = np.zeros(shares.shape, CELL_DTYPE)
     cells["rate"], cells["vote_limit"], cells["weight"] = rates, vote_limits, mean_shares / shares
     # The spare rounds let a sensor make up for missed deadlines.
-    cells["length"] = np.minimum(np.ceil(vote_limits / EXPECTED_TURNOUT), RING_SIZE // rates)
+    cells["length"] = np.minimum(
+        np.ceil(vote_limits / EXPECTED_TURNOUT) + extra_round_count, RING_SIZE // rates
+    )
     extension_step = -(-MIN_EXTENSION_SENSOR_COUNT * RING_SIZE // max(1, int((rates * cell_sizes).sum())))
     return CohortPlan(key, cells.tobytes(), poll_interval_s, extension_step)
 
@@ -218,9 +226,15 @@ def limit_plan(plan: CohortPlan, announced: CohortPlan, cell_sizes: Sizes) -> Co
         shares[limited], old["vote_limit"][limited] / RING_SIZE, announced.compute_shares()[limited]
     )
     vote_limits[limited] = old["vote_limit"][limited]
-    shape = cell_sizes.shape
+    shape, cells = cell_sizes.shape, plan.get_cells()
+    extra_round_count = max(0, int((cells["length"] - np.ceil(cells["vote_limit"] / EXPECTED_TURNOUT)).max()))
     return _build_plan(
-        plan.key, shares.reshape(shape), vote_limits.reshape(shape), cell_sizes, plan.poll_interval_s
+        plan.key,
+        shares.reshape(shape),
+        vote_limits.reshape(shape),
+        cell_sizes,
+        plan.poll_interval_s,
+        extra_round_count,
     )
 
 

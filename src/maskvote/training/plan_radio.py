@@ -55,7 +55,8 @@ class RadioSettings(msgspec.Struct, frozen=True):
     `gateway_duty_cycle` is the share of any hour in which a gateway may transmit, summed over its channels; 1
     means no limit. Without a `broadcast_address`, releases go by unicast. A `poll_interval_s` of None is
     fitted to the fleet. With `has_common_channel`, all sensors receive broadcasts on one channel; otherwise
-    each is repeated on every channel.
+    each is repeated on every channel. With `has_broadcast_rounds`, the plan counts on the voters of a busy
+    gateway to take each version from one broadcast.
     """
 
     bits_per_second: float = 20000.0
@@ -68,6 +69,7 @@ class RadioSettings(msgspec.Struct, frozen=True):
     # These defaults are not stored, so that assignments keep the bytes which gateways of 0.5.0 patch.
     configured_check_interval_s: int | msgspec.UnsetType = msgspec.UNSET
     has_common_channel: bool | msgspec.UnsetType = msgspec.UNSET
+    has_broadcast_rounds: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def check_interval_s(self) -> int:
@@ -108,6 +110,15 @@ class Airtimes(NamedTuple):
     release_s: float
     teacher_s: float
     shared_clips_s: float
+
+    @property
+    def version_s(self) -> float:
+        """The part of `vote_s` that is the version's download. A version has a teacher's size."""
+        return self.teacher_s
+
+    @property
+    def upload_s(self) -> float:
+        return self.vote_s - self.poll_s - self.version_s
 
     def sum_wakes(self) -> float:
         return self.first_contact_s + self.poll_s + self.vote_s + self.release_s

@@ -198,6 +198,8 @@ def _list_radio_changes(command: Configure) -> dict[str, object]:
         changes["configured_check_interval_s"] = command.check_interval_s
     if command.has_common_channel is not None:
         changes["has_common_channel"] = command.has_common_channel
+    if command.has_broadcast_rounds is not None:
+        changes["has_broadcast_rounds"] = command.has_broadcast_rounds
     return changes
 
 
@@ -212,10 +214,15 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
     parameters, fleet = state.next_parameters, state.next_fleet
     requested = command.rounds, command.round_period_s, command.cohort_size
     radio_changes = _list_radio_changes(command)
-    if command.has_common_channel is not None and state.awaits_upgrade:
-        raise InputError(
-            "--common-channel needs `maskvote upgrade finalize`: gateways of 0.5.0 lack the setting"
-        )
+    options = {
+        "--common-channel": command.has_common_channel,
+        "--broadcast-rounds": command.has_broadcast_rounds,
+    }
+    for option, value in options.items():
+        if value is not None and state.awaits_upgrade:
+            raise InputError(
+                f"{option} needs `maskvote upgrade finalize`: gateways of 0.5.0 lack the setting"
+            )
     if not (radio_changes or command.is_fitted or any(requested)):
         return parts
     if (radio := parameters.radio) is None:  # The cluster was created without a channel plan.

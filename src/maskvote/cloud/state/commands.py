@@ -94,6 +94,7 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
     retrains_on_drift: bool | None = None
     has_common_channel: bool | None = None
     check_interval_s: Annotated[int, msgspec.Meta(ge=0, le=int(MAX_POLL_INTERVAL_S))] | None = None  # 0: off
+    has_broadcast_rounds: bool | None = None
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):

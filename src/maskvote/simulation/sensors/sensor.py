@@ -67,6 +67,12 @@ class _InterceptedAgent(SensorAgent):
     def receive_broadcast(self, on_done: DoneCallback) -> None:
         self.sensor.call_when_awake(partial(super().receive_broadcast, on_done))
 
+    def receive_round(self, on_done: DoneCallback) -> None:
+        self.sensor.call_when_awake(partial(super().receive_round, on_done))
+
+    def submit_vote_in_slot(self, payload: bytes, on_done: DoneCallback) -> None:
+        self.sensor.call_when_awake(partial(super().submit_vote_in_slot, payload, on_done))
+
     def check_signal(self, on_done: DoneCallback) -> None:
         self.sensor.call_when_awake(partial(super().check_signal, on_done))
 
@@ -208,6 +214,7 @@ class SimulatedSensor:
             self.agent.listener.receiver = receiver = BroadcastReceiver(self.index, self._lane, self.clock)
             if not context.is_polling.item(self.position):
                 self.agent.signal.attach_receiver(receiver)
+                self.agent.rounds.receiver = receiver
 
     def _boot_agent(self) -> None:
         if not self._is_reporting:
