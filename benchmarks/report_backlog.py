@@ -1,7 +1,7 @@
 """How fast real cloud nodes derive a backlog: python -m benchmarks.report_backlog [--sensors N] [--large]
 
 Each sensor has 90 nights and a leak that no node has derived. With --large, it has reported each of eight
-clips a night, and the report of its loud nights is deferred. The time runs from the bootstrap to the last
+clips a night, and the report of its loud nights is pending. The time runs from the bootstrap to the last
 listed leak, for at most a minute.
 """
 
@@ -17,14 +17,13 @@ from benchmarks.field import scale
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.field.views import Alarms
 from maskvote.cloud.reports.admission import RECORD_TABLE
-from maskvote.cloud.reports.record_store import DEFERRED_TABLE, _DeferredRow
+from maskvote.cloud.reports.deferred_migration import DEFERRED_TABLE
 from maskvote.cloud.reports.records import AdmittedReport, Record
 from maskvote.field.night_calendar import DAY_S, HOUR_S
 from maskvote.protocol.report_backhaul import ForwardedReport
 from maskvote.protocol.reports import Batch, BatchSource, HeldToken, Report, Stamp, encode_report
 from maskvote.provisioning import local_cluster
 from maskvote.provisioning.incarnations import bootstrap_cluster
-from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.shell import PAGE_SIZES_BYTES
 from maskvote.runtime.store import SqliteStore
 
@@ -46,13 +45,10 @@ def store_large_records(state_directory, sensor_count):
     data = encode_report(Report(b"jid", stamp, 0, quiet_count, tuple(loud_batches)), bytes(16), 0)
     encoded_record = record.encode()
     with closing(SqliteStore(state_directory, PAGE_SIZES_BYTES["cloud"])) as store:
-        migrate_table(store, DEFERRED_TABLE)
         for sensor in range(sensor_count):
             forwarded = ForwardedReport(sensor, 0, 0, data, received_s=time_s)
-            reports = msgspec.msgpack.encode([AdmittedReport(forwarded, time_s, None, True, True, False)])
-            row = _DeferredRow(
-                len(loud_batches), {0: 0}, msgspec.Raw(reports), is_suspect=True, is_large=True
-            )
+            reports = [AdmittedReport(forwarded, time_s, None, True, True, False)]
+            row = len(loud_batches), {0: 0}, reports  # The node's start moves it into a segment.
             store.put(RECORD_TABLE, sensor, encoded_record)
             store.put(DEFERRED_TABLE, sensor, msgspec.msgpack.encode(row))
         store.sync()

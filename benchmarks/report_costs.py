@@ -17,12 +17,13 @@ from pathlib import Path
 from benchmarks.report_store import START_S, generate_reports
 from maskvote.cloud.field.record_analysis import analyze_records
 from maskvote.cloud.field.update_priorities import QueueKind
-from maskvote.cloud.reports.admission import Arrival
+from maskvote.cloud.reports.authentication import Arrival, authenticate_uploads
 from maskvote.cloud.reports.records import RETAINED_DAY_COUNT, Record
+from maskvote.cloud.reports.segment_blocks import Lane
 from maskvote.cloud.state.commands import ImportLabels, LabelRanges
 from maskvote.field.night_calendar import DAY_S
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.protocol.report_backhaul import MAX_UPLOAD_REPORT_COUNT, ForwardedReport
+from maskvote.protocol.report_backhaul import BASE_UPLOAD_REPORT_COUNT, ForwardedReport
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource, Report, Stamp, encode_report
 from maskvote.runtime.shell import PAGE_SIZES_BYTES
 from maskvote.runtime.store import SqliteStore
@@ -74,7 +75,7 @@ def measure_cpu_s(host, function, sensor_count):
     start_s = time.process_time()
     for sensor in range(sensor_count):
         function(sensor)
-        if sensor % MAX_UPLOAD_REPORT_COUNT == 0:
+        if sensor % BASE_UPLOAD_REPORT_COUNT == 0:
             host.flush()
     return (time.process_time() - start_s) / sensor_count
 
@@ -116,11 +117,13 @@ def measure_workload(directory, recorder, has_labels, sensor_count, seed):
             forwarded.append(ForwardedReport(sensor, 0, 0, data, received_s=node.reports.clock.get_time_s()))
         admission, arrival = (
             node.reports._uploads._admission,
-            Arrival(0, node.reports.clock.get_time_s(), True),
+            Arrival(Lane(0), node.reports.clock.get_time_s(), True),
         )
-        merge_s = measure_cpu_s(
-            host, lambda sensor: admission.add_reports(sensor, [forwarded[sensor]], arrival), sensor_count
+        prepared = admission.prepare_upload(forwarded, arrival)
+        admission.store_upload(
+            prepared, *authenticate_uploads([prepared.keyed], admission.tokens.get_key_set())
         )
+        merge_s = measure_cpu_s(host, records.merge_due_reports, sensor_count)
         derivation_s = measure_cpu_s(host, deriver.update_sensor, sensor_count)
         digest = compute_digest(node)
         pooled_s = measure_pooled_cpu_s(host, deriver, arrival.time_s, sensor_count)

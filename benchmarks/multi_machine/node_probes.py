@@ -9,6 +9,7 @@ import numpy as np
 from benchmarks.multi_machine.log_model import FIELD_SENSOR_STRIDE
 from maskvote.cloud.field.alarm_events import Cause
 from maskvote.cloud.reports.records import Record
+from maskvote.cloud.reports.segment_blocks import decode_entries
 from maskvote.gateway import coap_endpoint
 from maskvote.gateway.sensor_updates import UpdateCache
 
@@ -103,16 +104,19 @@ class CloudProbe:
         return range(0, self._node.state.fleet.sensor_count, FIELD_SENSOR_STRIDE)
 
     def _watch_deferred_reports(self, records):
-        """In a backlog a node syncs and confirms a report before it merges that into the sensor's record."""
-        write_backlog = records._write_backlog
+        """A node syncs and confirms a report before it merges that into the sensor's record."""
+        append_block = records.pending.append_block
 
-        def write_recorded_backlog(sensor, reports):
-            write_backlog(sensor, reports)
-            if sensor % FIELD_SENSOR_STRIDE == 0:
-                decoded = (admitted.decode_report() for admitted in reports)
-                self._record_after_sync([list_report_numbers(sensor, report) for report in decoded])
+        def append_recorded_block(block):
+            append_block(block)
+            if rows := [
+                list_report_numbers(admitted.forwarded.sensor, admitted.decode_report())
+                for admitted in decode_entries(block)
+                if admitted.forwarded.sensor % FIELD_SENSOR_STRIDE == 0
+            ]:
+                self._record_after_sync(rows)
 
-        records._write_backlog = write_recorded_backlog
+        records.pending.append_block = append_recorded_block
 
     def _record_batches(self, sensor):
         if sensor % FIELD_SENSOR_STRIDE == 0:

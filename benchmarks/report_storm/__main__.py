@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 from benchmarks import report_storm
-from benchmarks.report_storm import morning, restore
+from benchmarks.report_storm import morning, replay, restore
 from benchmarks.report_storm.cluster import Cluster
 from benchmarks.report_storm.fleet import Fleet
 
@@ -16,7 +16,7 @@ def parse_options():
         description=report_storm.__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     subparsers = parser.add_subparsers(required=True)
-    for module in (morning, restore):
+    for module in (morning, replay, restore):
         subparser = subparsers.add_parser(module.__name__.rpartition(".")[2], description=module.__doc__)
         subparser.set_defaults(run_scenario=module.run_scenario)
         for name, default in {"sensors": 1_000_000, "gateways": 40, "seed": 4001}.items():

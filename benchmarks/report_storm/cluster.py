@@ -87,14 +87,15 @@ class Cluster:
     def get_state_directory(self, name):
         return self.root / "nodes" / name / "state"
 
-    def start_process(self, name, *arguments):
+    def start_process(self, name, *arguments, module="maskvote"):
         with (self.directory / f"{name}.log").open("ab") as log_file:
             self.processes[name] = subprocess.Popen(
-                [sys.executable, "-m", "maskvote", *map(str, arguments)],
+                [sys.executable, "-m", module, *map(str, arguments)],
                 stdout=log_file,
                 stderr=log_file,
                 cwd=self.directory,
-                env=os.environ | {"MASKVOTE_CREDENTIALS": str(self.root)},
+                env=os.environ
+                | {"MASKVOTE_CREDENTIALS": str(self.root), "PYTHONPATH": os.pathsep.join(sys.path)},
                 start_new_session=True,
             )
         return self.processes[name]
@@ -189,7 +190,8 @@ class Cluster:
                 directory, f"SELECT coalesce(max(key) + 1, 0) FROM {report_queue.REPORT_TABLE}"
             )
             statement = f"SELECT value FROM {report_queue.HEADER_TABLE} WHERE key = ?"
-            ((value,),) = query_store(directory, statement, report_queue.STORED_SEQUENCES_KEY)
+            rows = query_store(directory, statement, report_queue.STORED_SEQUENCES_KEY)
+            sequences = msgspec.msgpack.decode(rows[0][0]) if rows else {}
             for name in CLOUD_NAMES:
-                counts[name] += max(0, end - msgspec.msgpack.decode(value).get(name, 0))
+                counts[name] += max(0, end - sequences.get(name, 0))
         return list(counts.values())

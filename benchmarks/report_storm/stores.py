@@ -3,8 +3,10 @@
 import random
 import shutil
 import zlib
+from collections import defaultdict
 from contextlib import closing
 from functools import cache, partial
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -12,10 +14,12 @@ import numpy as np
 from benchmarks.report_storm.cluster import CLOUD_NAMES, map_in_processes, print_progress, query_store
 from benchmarks.report_storm.fleet import HISTORY_DAY_COUNT, JOURNAL_ID, QUIET_BIN, TEMPLATE_COUNT, Profile
 from maskvote.cloud.field import summaries
-from maskvote.cloud.reports import record_codec, record_store
+from maskvote.cloud.reports import record_codec
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.contacts import CONTACT_TABLE, SENSORS_PER_KEY
 from maskvote.cloud.reports.records import decode_admitted_reports
+from maskvote.cloud.reports.segment_blocks import decode_blocks, decode_entries
+from maskvote.cloud.reports.segment_log import SEGMENT_TABLE, SegmentRow
 from maskvote.cloud.reports.uploads import CURSOR_TABLE
 from maskvote.field.night_calendar import DAY_S, HOUR_S
 from maskvote.field.nights import HISTORY_NIGHT_COUNT
@@ -23,6 +27,7 @@ from maskvote.gateway import report_queue
 from maskvote.protocol import reports
 from maskvote.protocol.report_backhaul import CONTACT_ROW, ForwardedReport, QueueCursor
 from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.segment_files import SegmentDirectory
 from maskvote.runtime.shell import PAGE_SIZES_BYTES
 from maskvote.runtime.store import SqliteStore
 
@@ -70,7 +75,7 @@ def count_missing_batches(cluster, expected_starts, expected_stops):
 
 
 def list_batch_numbers(row):
-    """`row` is a record, which its deferred reports may follow."""
+    """`row` is a record, which its pending reports may follow."""
     tables, suffix = record_codec.decode_tables(row)
     numbers = set(tables.batches[:, record_codec.NUMBER].tolist())
     for admitted in decode_admitted_reports(suffix) if suffix else ():
@@ -79,23 +84,30 @@ def list_batch_numbers(row):
     return numbers
 
 
+def _read_pending_numbers(directory, sensors):
+    """Return the numbers of the batches in the segments, by each of the range `sensors`."""
+    numbers = defaultdict(set)
+    with closing(SegmentDirectory(directory)) as files:
+        for number, value in query_store(directory, f"SELECT key, value FROM {SEGMENT_TABLE}"):
+            row = msgspec.msgpack.decode(value, type=SegmentRow)
+            for block in decode_blocks(files.read(number, 0, row.size_bytes), row.salt):
+                is_selected = (block.rows["sensor"] >= sensors.start) & (block.rows["sensor"] < sensors.stop)
+                for admitted in compress(decode_entries(block), is_selected) if is_selected.any() else ():
+                    report = admitted.decode_report()
+                    stop = report.first_number + len(report.batches)
+                    numbers[admitted.forwarded.sensor].update(range(report.first_number, stop))
+    return numbers
+
+
 def _count_missing_batches(directory, first_sensor, starts, stops):
-    records, deferred = (
-        dict(
-            query_store(
-                directory,
-                f"SELECT key, value FROM {table} WHERE key >= ? AND key < ?",
-                first_sensor,
-                first_sensor + len(starts),
-            )
-        )
-        for table in (RECORD_TABLE, record_store.DEFERRED_TABLE)
+    sensors = range(first_sensor, first_sensor + len(starts))
+    statement = f"SELECT key, value FROM {RECORD_TABLE} WHERE key >= ? AND key < ?"
+    records = dict(query_store(directory, statement, sensors.start, sensors.stop))
+    pending = _read_pending_numbers(directory, sensors)
+    return sum(
+        not (list_batch_numbers(records[sensor]) | pending[sensor]).issuperset(range(start, stop))
+        for sensor, start, stop in zip(sensors, starts.tolist(), stops.tolist(), strict=True)
     )
-    count = 0
-    for sensor, (start, stop) in enumerate(zip(starts.tolist(), stops.tolist(), strict=True), first_sensor):
-        suffix = record_store._decode_row(deferred[sensor]).reports if sensor in deferred else b""
-        count += not list_batch_numbers(records[sensor] + bytes(suffix)).issuperset(range(start, stop))
-    return count
 
 
 def _list_gateway_sensors(fleet, gateway):

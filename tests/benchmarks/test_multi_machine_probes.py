@@ -27,5 +27,5 @@ def test_probe_records_the_deferred_reports_at_their_sync_and_at_a_start(monkeyp
     report_at_once(cluster, {0: "QQ"})
     cluster.scheduler.run_for(3)
     held, synced = (select_batches(events, kind) for kind in ("batches_loaded", "batches_synced"))
-    assert cluster.leader.reports.records.has_due_backlog(0) and len(synced - held) == 2
+    assert cluster.leader.reports.records.has_due_reports(0) and len(synced - held) == 2
     assert select_batches(attach_probe(cluster.leader), "batches_loaded") == held | synced

@@ -9,7 +9,7 @@ import pytest
 from maskvote.cloud.field import update_priorities, update_scheduler
 from maskvote.cloud.field.update_priorities import QueueKind, UpdateQueues
 from maskvote.cloud.reports import anti_entropy
-from maskvote.cloud.reports.record_store import DEFERRED_TABLE, RecordTable
+from maskvote.cloud.reports.record_store import RecordTable
 from tests.field import test_update_scheduler
 from tests.field.test_update_scheduler import (
     SENSOR_COUNT,
@@ -51,7 +51,7 @@ def test_the_workers_merge_a_backlogs_reports(merged_sensors, use_workers):
     report_at_once(cluster, dict.fromkeys(range(SENSOR_COUNT), "Q"))
     cluster.scheduler.run_for(3)
     assert count_derived_sensors(cluster, previous_nights) == SENSOR_COUNT and not merged_sensors
-    assert not any(cloud.disk.scan(DEFERRED_TABLE) for cloud in cluster.clouds)
+    assert not any(cloud.node.reports.records.pending.pending_count for cloud in cluster.clouds)
 
 
 def test_reports_that_arrive_during_each_job_starve_no_leak_and_are_kept(monkeypatch, use_workers):

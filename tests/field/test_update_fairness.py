@@ -9,7 +9,9 @@ from maskvote.cloud.field import analysis_pool, update_priorities, update_schedu
 from maskvote.cloud.field.analysis_pool import AnalysisTask
 from maskvote.cloud.field.update_priorities import LARGE_KINDS, QueueKind
 from maskvote.cloud.field.update_scheduler import BATCHES_PER_STEP, UpdateScheduler
+from maskvote.cloud.reports.segment_log import NO_REPORTS
 from maskvote.runtime.host import InlineWorker
+from maskvote.runtime.worker_pool import WorkerPool
 from tests.field.alarm_harness import AlarmCluster
 
 QUEUE_NAMES = ["new", "suspect", "labelled", *QueueKind.__members__]
@@ -36,13 +38,14 @@ class FloodedScheduler:
         large_sensors = {sensor for sensor, name in enumerate(self.names) if name.startswith("LARGE")}
         reports = SimpleNamespace(
             can_derive_alarms=True,
+            workers=WorkerPool(host),
             has_queued_uploads=has_queued_uploads,
             clock=host.clock,
             records=SimpleNamespace(
-                large_sensors=large_sensors,
-                merge_due_backlog=lambda _: None,
-                has_due_backlog=lambda _: False,
-                read_due_reports=lambda _: [],
+                has_large_record=large_sensors.__contains__,
+                merge_due_reports=lambda _: None,
+                has_due_reports=lambda _: False,
+                read_due_reports=lambda _: NO_REPORTS,
             ),
         )
         deriver = SimpleNamespace(

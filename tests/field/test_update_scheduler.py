@@ -112,7 +112,7 @@ def test_deferred_reports_of_small_records_starve_no_backlog(monkeypatch):
     node, previous_nights = cluster.leader, cluster.take_snapshot().summaries["night"].copy()
     queue_sensor = partial(node.field.monitor._queue_large_record, 0, False)
     monkeypatch.setattr(
-        node.reports.records, "merge_due_backlog", lambda _: node.host.clock.call_later(0, queue_sensor)
+        node.reports.records, "merge_due_reports", lambda _: node.host.clock.call_later(0, queue_sensor)
     )
     queue_sensor()
     report_at_once(cluster, dict.fromkeys(range(1, SENSOR_COUNT), "Q"))
@@ -123,7 +123,7 @@ def test_deferred_reports_of_small_records_starve_no_backlog(monkeypatch):
 def test_a_large_records_result_overtakes_those_of_a_backlog():
     cluster = create_cluster(0.1)
     node = cluster.leader
-    pool = analysis_pool.AnalysisPool(node.host, lambda: None)
+    pool = analysis_pool.AnalysisPool(node.reports.workers, lambda: None)
     for sensor, kind in enumerate([QueueKind.URGENT, QueueKind.ROUTINE, QueueKind.LARGE_SUSPECT]):
         pool.submit_tasks([node.field.deriver.create_task(sensor, kind, node.reports.clock.get_time_s())])
         cluster.scheduler.run_for(0.2)

@@ -43,7 +43,7 @@ def get_upgraded_cluster():
 
 def check_field_reports(data):
     """A gateway sends each part of `data` as a migrated state and as a report, and the first as contacts."""
-    cluster, parts = get_upgraded_cluster(), data.split(SEPARATOR)[: backhaul.MAX_UPLOAD_REPORT_COUNT // 2]
+    cluster, parts = get_upgraded_cluster(), data.split(SEPARATOR)[: backhaul.BASE_UPLOAD_REPORT_COUNT // 2]
     for cloud in cluster.clouds:
         for table in cloud.node.reports.tables.values():
             table.delete_row(0)
@@ -111,7 +111,7 @@ def check_field_exchange(data):
     """Each part of `data` is a sensor's report. A restarted gateway forwards each acknowledged one."""
     host, acknowledged = RadioNetwork().gateways[0].service._host, set()
     relay = ReportRelay(host, lambda _: 0)
-    for part in data.split(SEPARATOR)[: backhaul.MAX_UPLOAD_REPORT_COUNT]:
+    for part in data.split(SEPARATOR)[: backhaul.BASE_UPLOAD_REPORT_COUNT]:
         sections = relay.handle_fetch(0, FetchRequest(0, sections={RequestSection.REPORT: part}))
         if Section.RECEIPT in sections:
             reports.decode_receipt(sections[Section.RECEIPT])

@@ -1,4 +1,4 @@
-"""Fuzz targets for what a node reads from its own disk: certificates, keys and its SQLite files.
+"""Fuzz targets for what a node reads from its own disk: certificates, keys, segments and SQLite files.
 
 An input is a list of edits to a valid file, since random bytes would not pass the first header.
 """
@@ -12,6 +12,7 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from maskvote.cloud.reports.segment_blocks import build_blocks, decode_blocks, decode_entries, encode_block
 from maskvote.errors import InputError, StorageError
 from maskvote.protocol.config import NodeConfig
 from maskvote.protocol.incarnations import Incarnation
@@ -30,6 +31,7 @@ from maskvote.runtime.store import (
 )
 from tests.fuzz.file_targets import get_scratch_directory
 from tests.fuzz.target import Target
+from tests.reports.test_segment_log import create_admitted_report
 
 EDIT = struct.Struct(">HB")  # an offset and an XOR mask
 PEM_FILE_NAMES = ("root.crt", "root.key", "node.crt", "node.key")
@@ -164,6 +166,19 @@ def check_store(data):
             assert states, f"scan({table!r}) returned {len(rows)} rows"
 
 
+def check_segment(data):
+    """An edited segment yields only its leading blocks, and raises unless it is unchanged."""
+    reports = [create_admitted_report(sensor, 1) for sensor in range(3)]
+    original = b"".join(encode_block(next(build_blocks(part)), 7) for part in (reports[:1], reports[1:]))
+    edited, decoded = apply_edits(original, data), []
+    with suppress(ValueError):
+        for block in decode_blocks(edited, 7):
+            decoded += decode_entries(block)
+    assert decoded == reports[: len(decoded)] and (len(decoded) == len(reports)) == (edited == original)
+    with suppress(ValueError):
+        assert not list(decode_blocks(data, 7))
+
+
 def build_edit_seeds():
     return [bytes([selector]) + edit for selector in range(8) for edit in (b"", EDIT.pack(40, 1))]
 
@@ -171,5 +186,6 @@ def build_edit_seeds():
 TARGETS = {
     "certificates": Target(check_certificates, build_edit_seeds, 1 + 8 * EDIT.size),
     "incarnation_record": Target(check_incarnation_record, build_edit_seeds, 1 + 4 * EDIT.size),
+    "segment": Target(check_segment, build_edit_seeds, 1 + 8 * EDIT.size),
     "store": Target(check_store, build_edit_seeds, 1 + 4 * EDIT.size),
 }

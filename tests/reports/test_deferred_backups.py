@@ -4,10 +4,9 @@ from functools import partial
 
 import pytest
 
-from maskvote.cloud.reports import record_store
+from maskvote.cloud.reports import pending_copy, record_store
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.backup_pages import decode_page, export_pages
-from maskvote.cloud.reports.record_store import DEFERRED_TABLE
 from maskvote.cloud.reports.records import Record
 from maskvote.errors import StalledError
 from tests.reports import test_shares
@@ -29,22 +28,27 @@ def count_exported_batches(cluster):
     return len(journal.batches)
 
 
-def test_a_backup_fails_if_it_meets_a_damaged_deferred_row(cluster):
+def test_a_backup_fails_if_it_meets_a_damaged_deferred_report(cluster):
     test_shares.defer_report(cluster)
     assert count_exported_batches(cluster) == test_shares.LARGE_BATCH_COUNT + 1
-    cluster.clouds[0].damage_row(DEFERRED_TABLE, 0)
+    test_shares.damage_last_report(cluster.clouds[0])
     with pytest.raises(StalledError, match="1 rows were damaged"):
         count_exported_batches(cluster)
 
 
 def test_a_backup_sees_its_peers_progress_and_awaits_no_later_deferred_report(cluster, monkeypatch):
-    """Each step merges one sensor, and takes 1.5 s. Sensor 0 keeps reporting beyond its share."""
+    """Each page has one sensor, and takes 1.5 s. Sensor 0 keeps reporting beyond its share."""
     monkeypatch.setattr(record_store, "MAX_SMALL_FACT_COUNT", -1)
-    monkeypatch.setattr(record_store, "FLUSHED_FACTS_PER_STEP", 1)
+    for name in ("MIN_PAGE_SIZE_BYTES", "MAX_PAGE_SIZE_BYTES"):
+        monkeypatch.setattr(pending_copy, name, 1)
+    handle_receipt = pending_copy.PendingCopy.handle_receipt
+    monkeypatch.setattr(
+        pending_copy.PendingCopy,
+        "handle_receipt",
+        lambda self, request_id: self._host.clock.call_later(1.5, partial(handle_receipt, self, request_id)),
+    )
     for cloud in cluster.clouds:
-        records = cloud.node.reports.records
-        records.watch_due_backlogs(lambda *_: None)
-        records._schedule_flush = partial(cloud.host.clock.call_later, 1.5, records._flush_next_backlogs)
+        cloud.node.reports.records.has_due_reports = lambda _: False
     cluster.clouds[0].kill()
     for sensor in range(3):
         cluster.submit_report(create_report(200), sensor, gateway=sensor)
@@ -67,7 +71,7 @@ def test_a_backup_has_reports_that_only_peers_have_deferred(cluster):
     test_shares.defer_report(cluster)
     for gateway in cluster.gateways:
         gateway.kill()
-    cluster.clouds[0].node.reports.records._delete_deferred_reports(0)  # as if this node had been down
+    cluster.clouds[0].node.reports.records.pending.discard_reports(0)  # as if this node had been down
     assert count_exported_batches(cluster) == test_shares.LARGE_BATCH_COUNT + 1
 
 
@@ -98,7 +102,7 @@ def test_a_report_that_only_a_peer_has_and_cannot_merge_is_backed_up_and_restore
     for _ in range(2):
         number = reports.catch_up.start_barrier()
         wait_for_barrier(cluster, reports, number)
-    assert len(reports.records._read_deferred_reports(sensor)) <= 2  # one for each peer's arrival
+    assert len(reports.records.pending.read_reports(sensor).reports) <= 2  # one for each peer's arrival
     cluster.backup, cluster.pages = cluster.take_backup(), list(export_pages(reports)[1])
     for page in map(decode_page, cluster.pages):
         validate_page(reports, page)

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud.reports import record_codec, record_tables, records
+from maskvote.cloud.reports.record_codec import decompress_record
 from maskvote.cloud.reports.records import Record, merge_records
 from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.report_backhaul import MAX_TIME_S
@@ -262,7 +263,7 @@ def test_a_malformed_record_raises_value_error_or_can_be_read_and_merged(seed):
     rng = random.Random(seed)
     valid = encode_arrivals((*generate_arrival(rng), True, rng.random() < 0.5, 5) for _ in range(8))
     for _ in range(100):
-        content = bytearray(zlib.decompress(valid, -zlib.MAX_WBITS))
+        content = bytearray(decompress_record(valid)[0])
         content[rng.randrange(rng.choice([60, len(content)]))] ^= 1 << rng.randrange(8)
         data = zlib.compress(
             content[: rng.choice([None, rng.randrange(len(content))])], wbits=-zlib.MAX_WBITS

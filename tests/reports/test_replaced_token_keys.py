@@ -38,7 +38,10 @@ def test_every_node_dates_a_token_after_its_issuer_is_replaced(issuer_index, rep
     replace_cloud_nodes(cluster, replaced_count)
     restart_machines(*cluster.clouds)
     for cloud in cluster.clouds:
-        assert get_token_keys(cloud).find_token_time_s(token, int(cluster.now_s)) == fetched_s // 60 * 60
+        assert (
+            get_token_keys(cloud).get_key_set().find_token_time_s(token, int(cluster.now_s))
+            == fetched_s // 60 * 60
+        )
     if replaced_count < 3:  # These commands seal no report key for the new nodes, as `nodes replace` does.
         check_bounds(cluster, token, fetched_s)
 
@@ -47,11 +50,11 @@ def test_a_replaced_key_dates_no_later_token_and_proves_no_arrival():
     cluster = ReportCluster()
     stolen_keys, arrival_s = get_token_keys(cluster.clouds[0]), int(cluster.now_s)
     report = ForwardedReport(0, 0, 0, b"report", arrival_s=arrival_s)
-    proven = replace(report, arrival_proof=stolen_keys.create_arrival_proof(report, arrival_s))
-    assert get_token_keys(cluster.clouds[1]).is_arrival_proven(proven)
+    proven = replace(report, arrival_proof=stolen_keys.get_key_set().create_arrival_proof(report, arrival_s))
+    assert get_token_keys(cluster.clouds[1]).get_key_set().is_arrival_proven(proven)
     replace_cloud_nodes(cluster, 1)
     later_s = int(cluster.now_s) + 180
-    for keys in map(get_token_keys, cluster.clouds):
+    for keys in (get_token_keys(cloud).get_key_set() for cloud in cluster.clouds):
         assert keys.find_token_time_s(stolen_keys.create_token(later_s), later_s) is None
         assert not keys.is_arrival_proven(proven)
 

@@ -2,6 +2,8 @@
 
 import pytest
 
+from maskvote.gateway import report_uploader
+from maskvote.protocol.report_backhaul import BASE_UPLOAD_REPORT_COUNT
 from tests.reports.report_harness import ReportCluster, create_report
 from tests.reports.test_restored_reports import RestoredCluster
 
@@ -29,7 +31,13 @@ class ReplayingCluster(RestoredCluster):
         return [sensor for sensor in LEAKING_SENSORS if len(self.list_numbers(0, sensor)) < REPORT_COUNT]
 
 
-def test_a_new_leak_overtakes_the_replay_of_earlier_leaks():
+def limit_window(monkeypatch):
+    """Uploads then stay as small as those on a busy line."""
+    monkeypatch.setattr(report_uploader, "MAX_WINDOW_REPORT_COUNT", BASE_UPLOAD_REPORT_COUNT)
+
+
+def test_a_new_leak_overtakes_the_replay_of_earlier_leaks(monkeypatch):
+    limit_window(monkeypatch)
     cluster = ReplayingCluster()
     cluster.scheduler.run_for(2)
     cluster.submit_report(create_report(0, 3, score_bin=255), LEAKING_SENSORS.stop)
@@ -37,15 +45,19 @@ def test_a_new_leak_overtakes_the_replay_of_earlier_leaks():
     assert len(cluster.list_incomplete_sensors()) > len(LEAKING_SENSORS) / 2
 
 
-@known_issue
 def test_a_replay_delivers_a_large_districts_leaks_within_10_s():
     cluster = ReplayingCluster()
     cluster.scheduler.run_for(MAX_LISTING_DELAY_S)
     assert cluster.list_incomplete_sensors() == []
 
 
-@pytest.mark.parametrize("restarts_gateway", [False, pytest.param(True, marks=known_issue)])
-def test_a_new_leak_overtakes_earlier_leaks_that_report_again(restarts_gateway):
+@pytest.mark.parametrize(
+    ("restarts_gateway", "is_line_busy"),
+    [(False, True), (True, False), pytest.param(True, True, marks=known_issue)],
+)
+def test_a_new_leak_overtakes_earlier_leaks_that_report_again(monkeypatch, restarts_gateway, is_line_busy):
+    if is_line_busy:
+        limit_window(monkeypatch)
     cluster = ReplayingCluster()
     cluster.submit_report(create_report(0, 3, score_bin=255), LEAKING_SENSORS.stop)
     for sensor in LEAKING_SENSORS:

@@ -35,6 +35,7 @@ def cluster(monkeypatch):
     schedule_upload = report_uploader.ReportUploader._schedule_upload
     monkeypatch.setattr(report_uploader, "SLOW_UPLOAD_SIZE_BYTES", 1)
     monkeypatch.setattr(report_uploader, "FAST_UPLOAD_SIZE_BYTES", 1)
+    monkeypatch.setattr(report_uploader, "WINDOW_BYTES_PER_REPORT", 0)
     monkeypatch.setattr(
         report_uploader.ReportUploader,
         "_schedule_upload",

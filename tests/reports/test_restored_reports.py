@@ -15,6 +15,7 @@ from maskvote.cloud.reports import backup_pages
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.backup_pages import Page, decode_page, export_pages, extend_pages_hash
 from maskvote.cloud.reports.pending_reports import get_pending_reports
+from maskvote.cloud.reports.record_codec import decompress_record
 from maskvote.cloud.reports.uploads import CURSOR_TABLE
 from maskvote.cloud.restore import report_restorer
 from maskvote.cloud.restore.staged_pages import HEADER_TABLE, PAGE_TABLE
@@ -221,7 +222,7 @@ def mutate_bytes(generator, data):
 
 def mutate_row(generator, table, row):
     if table == RECORD_TABLE and generator.random() < 0.9:
-        content = mutate_bytes(generator, zlib.decompress(row, -zlib.MAX_WBITS))
+        content = mutate_bytes(generator, decompress_record(row)[0])
         return zlib.compress(content, wbits=-zlib.MAX_WBITS)
     return mutate_bytes(generator, row)
 

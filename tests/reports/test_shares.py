@@ -3,10 +3,10 @@
 import pytest
 
 from maskvote.cloud.reports import record_store
-from maskvote.cloud.reports.record_store import DEFERRED_TABLE
 from maskvote.cloud.reports.records import Record
 from maskvote.gateway import report_shares
 from maskvote.protocol.keys import get_gateway_name
+from maskvote.simulation.deterministic.disk import FILE_TABLE
 from tests.reports.report_harness import ReportCluster, create_report, restart_machines
 
 LARGE_BATCH_COUNT = 128
@@ -30,6 +30,11 @@ def defer_report(cluster):
     assert all(len(cluster.list_numbers(cloud)) == LARGE_BATCH_COUNT for cloud in range(3))
 
 
+def damage_last_report(cloud):
+    files = cloud.disk.durable[FILE_TABLE]
+    files[max(files)] = files[max(files)][:-2] + b"??"
+
+
 def test_many_reports_into_a_large_record_share_one_merge_and_delay_no_other_sensor(cluster):
     changes = []
     cluster.clouds[0].node.reports.records.add_listener(changes.append)
@@ -41,7 +46,7 @@ def test_many_reports_into_a_large_record_share_one_merge_and_delay_no_other_sen
     cluster.wait_for_numbers(range(LARGE_BATCH_COUNT + 10), timeout_s=20)
     cluster.scheduler.run_for(10)
     assert changes.count(0) <= 3  # its own merge, and the peers' arrivals
-    assert not cluster.clouds[0].disk.scan(DEFERRED_TABLE)
+    assert not cluster.clouds[0].node.reports.records.pending.pending_count
 
 
 def test_a_deferred_report_survives_a_power_cut_without_its_gateway(cluster):
@@ -63,7 +68,7 @@ def test_a_backup_has_a_deferred_report_and_no_cursor_beyond_it(cluster):
 def test_a_damaged_deferred_report_is_read_again_from_its_gateway(cluster):
     defer_report(cluster)
     for cloud in cluster.clouds:
-        cloud.damage_row(DEFERRED_TABLE, 0)
+        damage_last_report(cloud)
     cluster.wait_for_numbers(range(LARGE_BATCH_COUNT + 1), timeout_s=60)
     assert all(cloud.host.counters["damaged_rows"] for cloud in cluster.clouds)
 

@@ -47,11 +47,14 @@ def test_a_token_names_only_a_past_minute():
     cluster = ReportCluster()
     tokens, now_s = cluster.clouds[0].node.reports._tokens, int(cluster.now_s) // 60 * 60
     for age_s in (0, 3600, 30 * 86400):
-        assert tokens.find_token_time_s(tokens.create_token(now_s - age_s), now_s) == now_s - age_s
+        assert (
+            tokens.get_key_set().find_token_time_s(tokens.create_token(now_s - age_s), now_s) == now_s - age_s
+        )
     old = int.from_bytes(tokens.create_token(now_s - 86400))
     forged = [(old + minutes).to_bytes(4) for minutes in range(1, 60)]
     assert not any(
-        tokens.find_token_time_s(token, now_s) for token in [*forged, tokens.create_token(now_s + 600)]
+        tokens.get_key_set().find_token_time_s(token, now_s)
+        for token in [*forged, tokens.create_token(now_s + 600)]
     )
 
 

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from maskvote.cloud.reports.segment_blocks import Lane
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.report_backhaul import ReportUpload
 from tests.reports.report_harness import ReportCluster, create_report, restart_machines
@@ -65,17 +66,16 @@ def test_cloud_node_that_returns_gets_a_forwarded_leak_before_the_backlog():
 def delay_upload_steps(cluster, delay_s):
     """Each cloud node then serves a regular upload only `delay_s` after it came, as among many gateways."""
     for cloud in cluster.clouds:
-        uploads, clock = cloud.node.reports._uploads, cloud.host.clock
+        lanes, clock = cloud.node.reports._uploads._lanes, cloud.host.clock
 
-        def handle_upload(gateway, upload, uploads=uploads, clock=clock, handle=uploads.handle_upload):
-            handle(gateway, upload)
-            if not upload.is_urgent:
-                queued = uploads._regular.pop(gateway)
-                clock.call_later(
-                    delay_s, lambda: (uploads._regular.update({gateway: queued}), uploads._schedule_step(0))
-                )
+        def add_upload(gateway, upload, lanes=lanes, clock=clock, add=lanes.add_upload):
+            def add_late_upload():
+                add(gateway, upload)
+                lanes._lanes[Lane(gateway)][-1].received_s -= delay_s
 
-        uploads.handle_upload = handle_upload
+            return add(gateway, upload) if upload.is_urgent else clock.call_later(delay_s, add_late_upload)
+
+        lanes.add_upload = add_upload
 
 
 def test_a_busy_cloud_node_does_not_make_its_line_seem_slow():

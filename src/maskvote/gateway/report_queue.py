@@ -13,7 +13,7 @@ from maskvote.gateway.receipt_clock import ClockState, ReceiptClock
 from maskvote.gateway.report_shares import ReportShares
 from maskvote.protocol.label_pages import compute_batch_checksum
 from maskvote.protocol.report_backhaul import (
-    MAX_UPLOAD_REPORT_COUNT,
+    BASE_UPLOAD_REPORT_COUNT,
     ForwardedReport,
     QueueCursor,
     limit_time_s,
@@ -255,7 +255,7 @@ class ReportQueue:
         return None
 
     def read_reports(
-        self, start: int, size_bytes: int, max_count: int = MAX_UPLOAD_REPORT_COUNT
+        self, start: int, size_bytes: int, max_count: int = BASE_UPLOAD_REPORT_COUNT
     ) -> tuple[list[ForwardedReport], int]:
         """Return about `size_bytes` of reports from `start` on, and the sequence number after them."""
         start, reports = max(start, self._first_sequence), list[ForwardedReport]()

@@ -2,20 +2,26 @@
 
 Regular uploads have all reports in the order of arrival, and advance the cursor. Behind a backlog, half of
 each one goes to sensors with an alarm or with labels. A new report that can start or end an alarm also gets
-an urgent upload, which waits for no regular one. Each kind has at most one upload in flight.
+an urgent upload, which waits for no regular one. On a fast line, the regular uploads of a backlog grow, and
+several are in flight.
 """
 
-from collections import OrderedDict
+import math
+from collections import OrderedDict, deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from maskvote.gateway.contacts import ContactLog
 from maskvote.gateway.report_queue import ReportQueue
+from maskvote.protocol.cluster_versions import CLUSTER_VERSION
 from maskvote.protocol.report_backhaul import (
+    BASE_UPLOAD_REPORT_COUNT,
     CONTACT_ROW,
     MAX_LIGHT_WEIGHT,
     MAX_UPLOAD_CONTACT_COUNT,
     MAX_UPLOAD_REPORT_COUNT,
+    MAX_UPLOADS_IN_FLIGHT,
     ForwardedReport,
     JournalConflict,
     LabelledSensors,
@@ -35,6 +41,11 @@ URGENT_DELAY_S = 1.0  # in which a regular upload delivers the report, unless th
 SLOW_ROUND_TRIP_S, PAUSE_ROUND_TRIP_COUNT, MAX_PAUSE_S = 0.25, 10, 5.0
 SLOW_SAMPLE_COUNT = 3  # consecutive ones, since a stall of the cloud node also delays an upload in each lane
 SLOW_UPLOAD_SIZE_BYTES, FAST_UPLOAD_SIZE_BYTES = 640, MAX_UPLOAD_CONTACT_COUNT * CONTACT_ROW.itemsize
+# The window counts the reports in flight. It grows while an upload waits less than the first time on the line
+# and in the cloud node, and shrinks above the second, so that it delays no round and fills no node's memory.
+LINE_DELAY_LIMITS_S, CLOUD_DELAY_LIMITS_S = (0.05, 0.15), (0.5, 1.0)
+MAX_WINDOW_REPORT_COUNT = MAX_UPLOADS_IN_FLIGHT * MAX_UPLOAD_REPORT_COUNT
+WINDOW_BYTES_PER_REPORT = 48
 TURN_REPORT_COUNT = 16  # The cloud merges one sensor's reports in an upload at the cost of one.
 
 
@@ -67,20 +78,27 @@ class _SensorTurns:
         return reports
 
 
+class _SentUpload(NamedTuple):
+    """A regular one has all reports before `end_sequence`, and `contacts` as `_unsent_contacts` has them."""
+
+    sent_s: float
+    report_count: int
+    size_bytes: int
+    end_sequence: int
+    contacts: dict[int, bool]
+
+    @property
+    def is_sample(self) -> bool:
+        """Whether it is large enough to show that the line is slow."""
+        return self.size_bytes >= SLOW_UPLOAD_SIZE_BYTES or self.report_count >= BASE_UPLOAD_REPORT_COUNT
+
+
 @dataclass
 class _Lane:
-    """One kind of upload. `sent_s` is None unless an upload awaits its receipt.
-
-    With `is_sample`, that upload is large enough to show whether the line is slow.
-    """
+    """One kind of upload. `uploads` await their receipts, which come in the same order."""
 
     timer: Timer | None = None
-    sent_s: float | None = None
-    is_sample: bool = False
-
-    def record_upload(self, sent_s: float, report_count: int, size_bytes: int) -> None:
-        self.sent_s = sent_s
-        self.is_sample = size_bytes >= SLOW_UPLOAD_SIZE_BYTES or report_count == MAX_UPLOAD_REPORT_COUNT
+    uploads: deque[_SentUpload] = field(default_factory=deque)
 
 
 class ReportUploader:
@@ -95,9 +113,9 @@ class ReportUploader:
         self._alarms, self._labels = _SensorTurns(queue), _SensorTurns(queue)  # for regular ones
         self._labelled_sensors: set[int] = set()
         self._unsent_contacts = dict.fromkeys(contacts.rows, True)  # by sensor: whether its device row is too
-        self._sent_contacts: dict[int, bool] = {}  # of the upload in flight
         self._unsynced_contacts: dict[int, dict[int, bool]] = {}  # by UploadReceipt.contact_batch
         self._slow_sample_count, self._is_turn_of_labels = SLOW_SAMPLE_COUNT, False
+        self._window_count, self._min_round_trip_s = BASE_UPLOAD_REPORT_COUNT, math.inf
 
     @property
     def _is_slow(self) -> bool:
@@ -139,11 +157,13 @@ class ReportUploader:
                 self._queue.shares.paused_sensors[self._cloud] = set(message.sensors)
 
     def stop_uploads(self) -> None:
-        self._unsent_contacts |= dict.fromkeys(self._sent_contacts, True)
+        for sent in self._regular.uploads:
+            self._unsent_contacts |= dict.fromkeys(sent.contacts, True)
         for contacts in self._unsynced_contacts.values():
             _merge_contacts(self._unsent_contacts, contacts)
-        self._attempt, self._sent_contacts, self._unsynced_contacts = None, {}, {}
-        self._regular.sent_s = self._urgent.sent_s = None
+        self._attempt, self._unsynced_contacts = None, {}
+        self._regular.uploads, self._urgent.uploads = deque(), deque()
+        self._window_count, self._min_round_trip_s = BASE_UPLOAD_REPORT_COUNT, math.inf
         self._queue.shares.backlog_starts_s.pop(self._cloud, None)
         self._queue.shares.paused_sensors.pop(self._cloud, None)
 
@@ -171,35 +191,52 @@ class ReportUploader:
 
     def _handle_receipt(self, receipt: UploadReceipt) -> None:
         lane = self._urgent if receipt.is_urgent else self._regular
-        if lane.sent_s is None:
+        if not lane.uploads:
             return
+        sent = lane.uploads.popleft()
         # A busy cloud node is no slow line: it serves the gateways in turn, and needs no pause.
-        round_trip_s = max(0.0, self._host.clock.get_time_s() - lane.sent_s - receipt.queued_s)
-        lane.sent_s = None
+        round_trip_s = max(0.0, self._host.clock.get_time_s() - sent.sent_s - receipt.queued_s)
         self._queue.add_arrival_proofs(receipt.arrival_s, receipt.arrival_proofs)
-        if lane.is_sample:
+        if sent.is_sample:
             self._slow_sample_count = self._slow_sample_count + 1 if round_trip_s >= SLOW_ROUND_TRIP_S else 0
         if not receipt.is_urgent:
-            self._retain_unsynced_contacts(receipt.contact_batch)
-            self._sent_contacts, self._received_sequence = {}, self._sequence
+            self._retain_unsynced_contacts(receipt.contact_batch, sent.contacts)
+            self._update_window(sent, round_trip_s, receipt.queued_s)
+            self._received_sequence = sent.end_sequence
             if receipt.is_stored:
-                self._queue.set_stored_sequence(self._cloud, self._sequence)
+                self._queue.set_stored_sequence(self._cloud, sent.end_sequence)
         if self._new_alarms.sensors if receipt.is_urgent else self._has_backlog():
             self._schedule_upload(
                 lane, self._is_slow * min(PAUSE_ROUND_TRIP_COUNT * round_trip_s, MAX_PAUSE_S)
             )
 
-    def _retain_unsynced_contacts(self, batch: int) -> None:
+    def _update_window(self, sent: _SentUpload, round_trip_s: float, queued_s: float) -> None:
+        self._min_round_trip_s = min(self._min_round_trip_s, round_trip_s)
+        line_delay_s, count = round_trip_s - self._min_round_trip_s, self._window_count
+        if (
+            self._is_slow
+            or not self._has_backlog()
+            or self._host.versions.get_session_version(self._cloud) < CLUSTER_VERSION
+        ):
+            count, self._min_round_trip_s = 0, math.inf  # The next backlog may have another route.
+        elif line_delay_s > LINE_DELAY_LIMITS_S[1] or queued_s > CLOUD_DELAY_LIMITS_S[1]:
+            count //= 2
+        elif line_delay_s < LINE_DELAY_LIMITS_S[0] and queued_s < CLOUD_DELAY_LIMITS_S[0]:
+            count += sent.report_count
+        self._window_count = min(max(count, BASE_UPLOAD_REPORT_COUNT), MAX_WINDOW_REPORT_COUNT)
+
+    def _retain_unsynced_contacts(self, batch: int, contacts: dict[int, bool]) -> None:
         held, self._unsynced_contacts = self._unsynced_contacts, {}
         if batch:
             self._unsynced_contacts = {number: held.get(number, {}) for number in (batch - 1, batch)}
-            _merge_contacts(self._unsynced_contacts[batch], self._sent_contacts)
+            _merge_contacts(self._unsynced_contacts[batch], contacts)
 
     def _has_backlog(self) -> bool:
         return self._sequence < self._queue.end_sequence or bool(self._unsent_contacts)
 
     def _schedule_upload(self, lane: _Lane, delay_s: float) -> None:
-        if self._attempt is not None and lane.sent_s is None and lane.timer is None:
+        max_count = 1 if lane is self._urgent else max(1, self._window_count // MAX_UPLOAD_REPORT_COUNT)
+        if self._attempt is not None and len(lane.uploads) < max_count and lane.timer is None:
             send_upload = self._send_urgent_upload if lane is self._urgent else self._send_regular_upload
             lane.timer = self._host.clock.call_later(delay_s, send_upload)
 
@@ -210,9 +247,11 @@ class ReportUploader:
         self._urgent.timer = None
         if self._attempt is None:
             return
-        limits = self._get_upload_size_bytes(), MAX_UPLOAD_REPORT_COUNT
+        limits = self._get_upload_size_bytes(), BASE_UPLOAD_REPORT_COUNT
         if reports := self._new_alarms.take_reports(self._received_sequence, *limits):
-            self._urgent.record_upload(self._host.clock.get_time_s(), len(reports), _get_size_bytes(reports))
+            self._urgent.uploads.append(
+                _SentUpload(self._host.clock.get_time_s(), len(reports), _get_size_bytes(reports), 0, {})
+            )
             time_s = limit_time_s(self._host.schedule_clock.get_time_s())
             upload = ReportUpload(
                 self._attempt, QueueCursor(), reports, b"", False, b"", time_s, is_urgent=True
@@ -223,23 +262,33 @@ class ReportUploader:
         self._regular.timer = None
         if self._attempt is None:
             return
-        size_bytes, now_s = self._get_upload_size_bytes(), self._host.clock.get_time_s()
-        reports, contacts, devices = self._take_reports(size_bytes), [], []
+        max_count, now_s = min(self._window_count, MAX_UPLOAD_REPORT_COUNT), self._host.clock.get_time_s()
+        size_bytes = self._get_upload_size_bytes() + WINDOW_BYTES_PER_REPORT * (
+            max_count - BASE_UPLOAD_REPORT_COUNT
+        )
+        reports, sent_contacts, contacts, devices = (
+            self._take_reports(size_bytes, max_count),
+            {},
+            list[bytes](),
+            [],
+        )
         sent_bytes, starts_s = _get_size_bytes(reports), self._queue.shares.backlog_starts_s
         if self._sequence == self._queue.end_sequence:
             starts_s[self._cloud] = None
         elif starts_s[self._cloud] is None:
             starts_s[self._cloud] = now_s
         for sensor, has_device in self._unsent_contacts.items():
-            if sent_bytes >= size_bytes:
+            if sent_bytes >= size_bytes or len(contacts) == MAX_UPLOAD_CONTACT_COUNT:
                 break
-            self._sent_contacts[sensor] = has_device
+            sent_contacts[sensor] = has_device
             contacts.append(self._contacts.rows.get(sensor, b""))
             devices.append(self._contacts.devices.get(sensor, b"") * has_device)
             sent_bytes += CONTACT_ROW.itemsize + len(devices[-1])
-        for sensor in self._sent_contacts:
+        for sensor in sent_contacts:
             del self._unsent_contacts[sensor]
-        self._regular.record_upload(now_s, len(reports), sent_bytes)
+        self._regular.uploads.append(
+            _SentUpload(now_s, len(reports), sent_bytes, self._sequence, sent_contacts)
+        )
         upload = ReportUpload(
             self._attempt,
             QueueCursor(self._queue.boot_id, self._sequence, replay_end=self._replay_end),
@@ -250,11 +299,13 @@ class ReportUploader:
             limit_time_s(self._host.schedule_clock.get_time_s()),
         )
         self._host.send(self._cloud, upload)
+        if not upload.is_complete:
+            self._schedule_upload(self._regular, 0.0)
 
-    def _take_reports(self, size_bytes: int) -> list[ForwardedReport]:
+    def _take_reports(self, size_bytes: int, max_count: int) -> list[ForwardedReport]:
         """Return the next reports. If a backlog remains, up to half are later ones, which are sent twice."""
         queue, start = self._queue, self._sequence
-        reports, self._sequence = queue.read_reports(start, size_bytes)
+        reports, self._sequence = queue.read_reports(start, size_bytes, max_count)
         if self._sequence == queue.end_sequence:
             self._alarms, self._labels = _SensorTurns(queue), _SensorTurns(queue)
             return reports
@@ -262,11 +313,9 @@ class ReportUploader:
         for turns in (
             (self._labels, self._alarms) if self._is_turn_of_labels else (self._alarms, self._labels)
         ):
-            if later := turns.take_reports(start, size_bytes // 2, MAX_UPLOAD_REPORT_COUNT // 2):
+            if later := turns.take_reports(start, size_bytes // 2, max_count // 2):
                 size_bytes -= min(size_bytes // 2, _get_size_bytes(later))
-                reports, self._sequence = queue.read_reports(
-                    start, size_bytes, MAX_UPLOAD_REPORT_COUNT - len(later)
-                )
+                reports, self._sequence = queue.read_reports(start, size_bytes, max_count - len(later))
                 return later + reports
         return reports
 

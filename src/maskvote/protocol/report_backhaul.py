@@ -11,7 +11,9 @@ from maskvote.protocol.device_status import DEVICE_ROW
 from maskvote.protocol.log_messages import Ballot, Natural
 from maskvote.protocol.reports import TOKEN_SIZE_BYTES
 
-MAX_UPLOAD_REPORT_COUNT, MAX_UPLOAD_CONTACT_COUNT = 32, 512
+# A node of release 0.5.0 accepts one upload of BASE_UPLOAD_REPORT_COUNT reports of each kind at a time.
+BASE_UPLOAD_REPORT_COUNT, MAX_UPLOAD_REPORT_COUNT, MAX_UPLOADS_IN_FLIGHT = 32, 1024, 4
+MAX_UPLOAD_CONTACT_COUNT = 512
 MAX_REPORT_SIZE_BYTES = 4096
 STATUS_SIZE_BYTES = 52
 ARRIVAL_PROOF_SIZE_BYTES = 8
@@ -140,8 +142,9 @@ class ReportUpload(_Message, frozen=True, tag=105):
 
 
 class UploadReceipt(_Message, frozen=True, tag=106):
-    """Asks for the next upload. With `is_stored`, the cloud node has synced all of this attempt's reports,
-    except those that it refuses for good. The upload has spent `queued_s` in that node.
+    """Answers the oldest open upload of its kind, which has spent `queued_s` in the cloud node.
+
+    With `is_stored`, that node has synced this attempt's reports so far, or refuses them for good.
 
     `arrival_proofs` are by sequence number, for the reports that lacked one, and prove `arrival_s`.
 
@@ -264,25 +267,24 @@ class AbsenceNotice(_Message, frozen=True, tag=149):
 class PassRequest(_Message, frozen=True, tag=142):
     """Asks for all changed digests, and then a PassMarker.
 
-    With `needs_deferred_reports`, the receiver first merges the reports that it has deferred so far.
+    With `needs_pending_reports`, the receiver first sends the reports that it has yet to merge.
     """
 
     request_id: bytes
     needs_cursors: bool
-    needs_deferred_reports: bool = False
+    needs_pending_reports: bool = False
 
 
-class PassProgress(_Message, frozen=True, tag=144):
-    """The sender has yet to merge the deferred reports of `sensor_count` sensors before its PassMarker."""
+class PendingReportPage(_Message, frozen=True, tag=144):
+    """`reports` is an encoded list of admitted reports that the sender has yet to merge."""
 
-    sensor_count: int
+    request_id: bytes
+    reports: bytes
+    remaining_sensor_count: int
 
 
-class UnmergedReports(_Message, frozen=True, tag=145):
-    """The sender has failed to merge this sensor's deferred reports. `row` has them as a backup does."""
-
-    sensor: _Uint32
-    row: bytes
+class PendingReportReceipt(_Message, frozen=True, tag=145):
+    request_id: bytes
 
 
 class PassMarker(_Message, frozen=True, tag=143):
@@ -309,7 +311,9 @@ class ClockProof(_Message, frozen=True, tag=113):
 
 
 ReplicationMessage = BucketDigests | DigestReceipt | BucketRequest | BucketRows
-CatchUpMessage = CopyStatus | AbsenceNotice | PassRequest | PassProgress | UnmergedReports | PassMarker
+CatchUpMessage = (
+    CopyStatus | AbsenceNotice | PassRequest | PendingReportPage | PendingReportReceipt | PassMarker
+)
 CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage | CatchUpMessage
 UploadMessage = UploadRequest | UploadReceipt | LabelledSensors | PausedSensors | JournalConflict
 GatewayReportRequest = ClockRequest | TimeToken | UploadMessage | LabelPages | ClockProof

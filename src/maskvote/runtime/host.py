@@ -19,6 +19,7 @@ from maskvote.runtime.clock import Clock as Clock
 from maskvote.runtime.clock import Timer as Timer
 from maskvote.runtime.peer_versions import PeerVersions
 from maskvote.runtime.row_errors import RowErrors
+from maskvote.runtime.segment_files import SegmentFiles
 from maskvote.runtime.store import Store
 
 ResultT = TypeVar("ResultT")
@@ -114,6 +115,8 @@ class Host:
     `schedule_clock` is Unix time, which can step. The simulator replaces the last two with its logical clock.
     `background` is `clock` for the work that can wait while a round commits.
     """
+
+    segment_files: SegmentFiles  # Only a cloud node needs them. Its creator sets them.
 
     def __init__(
         self,

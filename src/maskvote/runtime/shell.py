@@ -23,6 +23,7 @@ from maskvote.runtime.host import Callback, Clock, Host, Observer, StateMachine,
 from maskvote.runtime.links import Links
 from maskvote.runtime.logs import log_event
 from maskvote.runtime.process_pool import count_usable_cores
+from maskvote.runtime.segment_files import SegmentDirectory
 from maskvote.runtime.store import SqliteStore
 from maskvote.runtime.worker import ProcessWorker
 
@@ -92,6 +93,7 @@ def run_node(
             duration_clock=hooks.schedule_clock or clock,
             worker=ProcessWorker(),
         )
+        host.segment_files = SegmentDirectory(config.state_directory)
         worker_count = min(count_usable_cores(), MAX_BACKGROUND_WORKER_COUNT)
         host.background_workers = [ProcessWorker() for _ in range(worker_count)]
         host.counters.update(dict.fromkeys(list_counter_names(role), 0))

@@ -1,35 +1,33 @@
-"""Merges the deferred reports of sensors' records, and analyzes them, in the host's background workers.
+"""Merges the pending reports of sensors' records, and analyzes them, in the host's background workers.
 
 See journal/report-throughput.md and journal/report-storm.md.
 """
 
-import logging
 from collections import Counter, deque
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
 
 from maskvote.cloud.field.record_analysis import Analysis, AnalysisInputs, analyze_records
 from maskvote.cloud.field.update_priorities import LARGE_KINDS, QueueKind
-from maskvote.cloud.reports.records import AdmittedReport, Record, decode_admitted_reports
+from maskvote.cloud.reports.records import Record, decode_admitted_reports
 from maskvote.cloud.reports.report_merging import MergeResult, merge_reports
-from maskvote.runtime.host import Callback, Host, Timer
+from maskvote.cloud.reports.segment_log import NO_REPORTS, PendingReports
+from maskvote.runtime.host import Callback
+from maskvote.runtime.worker_pool import WorkerPool
 
 JOBS_PER_WORKER = 2  # The second one starts without waiting for the event loop.
-WORKER_IDLE_TIMEOUT_S = 60.0
-JOB_TIMEOUT_S = 10.0  # A job takes up to 0.2 s. Its cancellation replaces a process that hangs.
-
-logger = logging.getLogger(__name__)
+JOB_TIMEOUT_S = 10.0  # A job takes up to 0.2 s.
 
 
 @dataclass(slots=True)
 class AnalysisTask:
     """`sensor` has left the queue `kind` at the cluster's `time_s`. A failed task keeps `analysis` None.
 
-    With deferred `reports`, `merge` adds them to `inputs.record`, and `analysis` is that of the result.
+    With `pending` reports, `merge` adds them to `inputs.record`, and `analysis` is that of the result.
     """
 
     sensor: int
@@ -38,7 +36,7 @@ class AnalysisTask:
     time_s: int
     is_time_confirmed: bool
     analysis: Analysis | None = None
-    reports: list[AdmittedReport] = field(default_factory=list)
+    pending: PendingReports = NO_REPORTS
     merge: MergeResult | None = None
 
 
@@ -70,14 +68,12 @@ def _run_tasks(
 class AnalysisPool:
     """Invariant: `task_counts` has each task from its submission until `take_result` returns it."""
 
-    def __init__(self, host: Host, on_results: Callback) -> None:
-        self._host, self._on_results = host, on_results
+    def __init__(self, workers: WorkerPool, on_results: Callback) -> None:
+        self._workers, self._on_results = workers, on_results
         self.task_counts: Counter[QueueKind] = Counter()
         self.sensors: set[int] = set()  # of those tasks; one with two tasks leaves with the first
-        self._job_counts: Counter[int] = Counter()  # by worker
         self._results: deque[_JobResults] = deque()
-        self._first_job_count = 0
-        self._idle_timer: Timer | None = None
+        self._job_count = self._first_job_count = 0
 
     @property
     def has_results(self) -> bool:
@@ -86,8 +82,8 @@ class AnalysisPool:
     @property
     def has_capacity(self) -> bool:
         """A job counts until its results are taken, so the workers cannot outrun the event loop."""
-        job_count = self._job_counts.total() + len(self._results) - self._first_job_count
-        return job_count < JOBS_PER_WORKER * len(self._host.background_workers)
+        job_count = self._job_count + len(self._results) - self._first_job_count
+        return job_count < JOBS_PER_WORKER * self._workers.worker_count
 
     @property
     def has_first_results(self) -> bool:
@@ -97,42 +93,29 @@ class AnalysisPool:
     @property
     def accepts_first_job(self) -> bool:
         """Such jobs have their own capacity, so that they wait for no backlog's results."""
-        return self._first_job_count < len(self._host.background_workers)
+        return self._first_job_count < self._workers.worker_count
 
     def submit_tasks(self, tasks: Sequence[AnalysisTask], is_first: bool = False) -> None:
         """`tasks` share their `time_s`. With `is_first`, their results overtake those of other jobs."""
-        workers = self._host.background_workers
-        index = min(range(len(workers)), key=self._job_counts.__getitem__)
 
-        def finish_job(outcomes: Sequence[_Outcome]) -> None:
-            timeout.cancel()
-            for task, outcome in zip(tasks, outcomes, strict=True):
-                if outcome.merge is not None or not task.reports:
+        def finish_job(outcomes: list[_Outcome] | None) -> None:
+            for task, outcome in zip(tasks, outcomes or [_Outcome()] * len(tasks), strict=True):
+                if outcome.merge is not None or not task.pending.last_id:
                     task.merge, task.analysis = outcome
-            self._job_counts[index] -= 1
+            self._job_count -= 1
             # The next large record may await this one, so it overtakes a backlog's results.
             is_ahead = is_first or tasks[0].kind in LARGE_KINDS
             position = sum(result.is_first for result in self._results) if is_ahead else len(self._results)
             self._results.insert(position, _JobResults(list(reversed(tasks)), is_first))
-            self._restart_idle_timer()
             self._on_results()
 
-        def handle_error(error: Exception) -> None:
-            logger.warning("analyzing %d records on the event loop, after an error: %s", len(tasks), error)
-            finish_job([_Outcome()] * len(tasks))
-
-        def handle_timeout() -> None:
-            job.cancel()
-            handle_error(TimeoutError(f"no result within {JOB_TIMEOUT_S} s"))
-
-        self._job_counts[index] += 1
+        self._job_count += 1
         self.sensors.update(task.sensor for task in tasks)
         self.task_counts.update(task.kind for task in tasks)
         self._first_job_count += is_first
-        encoded_reports = [msgspec.msgpack.encode(task.reports) for task in tasks]
+        encoded_reports = [task.pending.encode_list() for task in tasks]
         arguments = [task.inputs for task in tasks], encoded_reports, tasks[0].time_s
-        job = workers[index].submit_job(_run_tasks, arguments, finish_job, handle_error)
-        timeout = self._host.clock.call_later(JOB_TIMEOUT_S, handle_timeout)
+        self._workers.submit_job(_run_tasks, arguments, JOB_TIMEOUT_S, finish_job)
 
     def take_result(self) -> AnalysisTask:
         task = self._results[0].tasks.pop()
@@ -141,12 +124,3 @@ class AnalysisPool:
         self.task_counts[task.kind] -= 1
         self.sensors.discard(task.sensor)
         return task
-
-    def _restart_idle_timer(self) -> None:
-        if self._idle_timer is not None:
-            self._idle_timer.cancel()
-        self._idle_timer = self._host.clock.call_later(WORKER_IDLE_TIMEOUT_S, self._stop_workers)
-
-    def _stop_workers(self) -> None:
-        for worker in self._host.background_workers:
-            worker.stop_process()

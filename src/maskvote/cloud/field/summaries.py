@@ -68,13 +68,18 @@ class SummaryTable:
         """Return `get_rows()` for at least the sensors with a stored row, without reading the log."""
         return self._rows
 
-    def mark_outdated(self, sensor: int, is_saved: bool = True) -> Rows:
+    def mark_outdated(self, sensor: int) -> Rows:
         """Return the sensor's row."""
         rows = self._get_chunk(sensor // CHUNK_ROW_COUNT)[sensor % CHUNK_ROW_COUNT :][:1]
         rows["due_s"] = OUTDATED
-        if is_saved:
-            self.save_row(sensor)
+        self.save_row(sensor)
         return rows
+
+    def mark_rows_outdated(self, outdated: NDArray[np.intp], sensors: NDArray[np.intp]) -> Rows:
+        """Return a copy of the rows of `sensors`, which include `outdated`. No row is saved."""
+        self._get_chunk(int(sensors.max(initial=0)) // CHUNK_ROW_COUNT)
+        self._rows["due_s"][outdated] = OUTDATED
+        return self._rows.take(sensors)
 
     def clear_row(self, sensor: int) -> None:
         self._get_chunk(sensor // CHUNK_ROW_COUNT)[sensor % CHUNK_ROW_COUNT] = 0

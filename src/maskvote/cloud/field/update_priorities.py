@@ -25,7 +25,7 @@ class QueueKind(IntEnum):
     ROUTINE = 1
     # A large record from one of those. Only this queue is awaited: tampered sensors can fill the next two.
     LARGE_REQUIRED = 2
-    # A large record that has changed, or any with deferred reports
+    # A large record that has changed, or any with pending reports
     LARGE_SUSPECT = 3
     LARGE_QUIET = 4
 
@@ -81,7 +81,7 @@ class UpdateQueues:
         queue.update(dict.fromkeys(filterfalse(queue.__contains__, sensors)))  # A lookup is far cheaper.
 
     def add_suspect_sensor(self, sensor: int, new_weight: int) -> None:
-        """`new_weight` is that of MergedReports. A sensor with much of it floods, and gets no priority."""
+        """`new_weight` is that of ReportingSensors. A sensor with much of it floods, and gets no priority."""
         if not new_weight:
             self._suspect[sensor] = None
         elif self._add_weight(sensor, new_weight) <= MAX_LIGHT_WEIGHT:

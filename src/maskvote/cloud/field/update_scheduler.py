@@ -1,7 +1,7 @@
 """Derives the queued sensors in short steps: a few on the event loop, and a backlog in worker processes.
 
-A sensor's turn first merges its deferred reports. In a backlog all reports are deferred, so the workers do
-both (journal/report-storm.md). Large records always go to a worker. They use all idle workers, and one job
+A sensor's turn first merges its pending reports, so in a backlog the workers do both
+(journal/report-storm.md). Large records always go to a worker. They use all idle workers, and one job
 beside a backlog of small records or an operator's request (journal/report-shares.md).
 
 Invariant: every non-empty queue is served within a bounded number of steps, whatever the others hold. A step
@@ -28,9 +28,10 @@ from maskvote.runtime.host import Host
 
 STEP_DELAY_S = 0.001
 UPDATES_PER_STEP, BATCHES_PER_STEP = 32, 256  # Such a budget takes 10 to 20 ms.
+MERGE_STEP_DELAY_S, MERGES_PER_STEP = 0.1, 16  # while the node may not derive
 MAX_INLINE_SENSOR_COUNT = 256  # Fewer small records are derived about as soon as a process starts.
 FACTS_PER_JOB = 8192  # 20 records of 91 nights, or 190 first reports: 50 to 100 ms
-FACTS_PER_REPORT = 16  # Merging a deferred report takes about as long as that many.
+FACTS_PER_REPORT = 16  # Merging a pending report takes about as long as that many.
 BACKLOG_SENSOR_COUNT = 1000
 # Once the workers have begun, they get all small records until none has come for POOLING_HOLD_S. A job waits
 # for MIN_JOB_SENSOR_COUNT sensors while another one runs.
@@ -60,13 +61,13 @@ class UpdateScheduler:
     ) -> None:
         self._host, self._state, self._reports, self._deriver = host, state, reports, deriver
         self.queues, self._on_step = UpdateQueues(host.clock), on_step
-        self._pool = AnalysisPool(host, self.schedule_step)
+        self._pool = AnalysisPool(reports.workers, self.schedule_step)
         self._request_count, self._slow_end_s, self._step_duration_s = 0, 0.0, 0.0
         self._is_scheduled = False
         self._pooling_end_s = self._inline_start_s = 0.0
         # By sensor: it was queued again while a worker had it, and whether for a new suspect report
         self._repeated_sensors: dict[int, bool] = {}
-        reports.records.is_backlogged = self._is_pooling
+        self._next_merged_sensor = 0
 
     @property
     def has_running_tasks(self) -> bool:
@@ -98,7 +99,12 @@ class UpdateScheduler:
 
     def schedule_step(self) -> None:
         """Without a step, a worker's result calls it again."""
-        if self._is_scheduled or not self._reports.can_derive_alarms:
+        if self._is_scheduled:
+            return
+        if not self._reports.can_derive_alarms:
+            if self._reports.records.pending.pending_count:
+                self._is_scheduled = True
+                self._host.background.call_later(MERGE_STEP_DELAY_S, self._run_step)
             return
         can_submit = self._pool.has_capacity and (self._is_small_turn() or self._is_large_turn())
         if can_submit or self._pool.has_results or self._has_inline_work():
@@ -114,30 +120,31 @@ class UpdateScheduler:
     def _is_serving(self) -> bool:
         return self._request_count > 0 or self._host.clock.get_time_s() < self._slow_end_s
 
-    def _is_pooling(self) -> bool:
+    def is_pooling(self) -> bool:
         is_held = self._host.clock.get_time_s() < self._pooling_end_s
         return is_held or self.queues.count_sensors(*SMALL_KINDS) > MAX_INLINE_SENSOR_COUNT
 
     def _is_small_turn(self) -> bool:
         has_small_job = any(self._pool.task_counts[kind] for kind in SMALL_KINDS)
         min_count = min(MIN_JOB_SENSOR_COUNT, MAX_INLINE_SENSOR_COUNT + 1) if has_small_job else 1
-        return self._is_pooling() and self.queues.count_sensors(*SMALL_KINDS) >= min_count
+        return self.is_pooling() and self.queues.count_sensors(*SMALL_KINDS) >= min_count
 
     def _has_inline_work(self) -> bool:
         return self.queues.has_new_reports or (
-            bool(self.queues.count_sensors(*SMALL_KINDS)) and not self._is_pooling()
+            bool(self.queues.count_sensors(*SMALL_KINDS)) and not self.is_pooling()
         )
 
     def _is_large_turn(self) -> bool:
         max_job_count = len(self._host.background_workers) // 2 if self.queues.has_light_records else 1
         is_at_limit = sum(self._pool.task_counts[kind] for kind in LARGE_KINDS) >= max(1, max_job_count)
-        must_yield = is_at_limit and (self._is_pooling() or self._is_serving())
+        must_yield = is_at_limit and (self.is_pooling() or self._is_serving())
         return bool(self.queues.count_sensors(*LARGE_KINDS)) and not must_yield
 
     def _run_step(self) -> None:
         if not self._reports.can_derive_alarms:  # After a pause, it may lack the peers' checkpoints.
+            self._merge_next_sensors()
             self._is_scheduled = False
-            return
+            return self.schedule_step()
         start_s = self._host.clock.get_time_s()
         sensors = self._serve_new_reports()
         sensors += self._update_sensors(self._take_backlog_updates())
@@ -149,12 +156,23 @@ class UpdateScheduler:
         self._on_step(np.array(sensors, np.intp))
         self.schedule_step()
 
+    def _merge_next_sensors(self) -> None:
+        """A node that may not derive still merges, for its peers' passes and its disk. They stay queued."""
+        records = self._reports.records
+        sensors = records.pending.list_sensors()
+        start = int(sensors.searchsorted(self._next_merged_sensor))
+        for sensor in np.roll(sensors, -start)[:MERGES_PER_STEP].tolist():
+            records.merge_due_reports(sensor)
+            self._next_merged_sensor = sensor + 1
+            if records.has_large_record(sensor):
+                break
+
     def _serve_new_reports(self) -> list[int]:
         """Return the sensors that were derived on the event loop."""
         if not self.queues.has_new_reports:
             return []
         start_s = self._host.clock.get_time_s()
-        if self._is_pooling() and start_s < self._inline_start_s and self._pool.accepts_first_job:
+        if self.is_pooling() and start_s < self._inline_start_s and self._pool.accepts_first_job:
             self._submit_small_records(self.queues.take_new_records(), is_new=True)
             return []
         sensors = self._update_sensors((sensor, None) for sensor, _ in self.queues.take_new_records())
@@ -165,7 +183,7 @@ class UpdateScheduler:
         while self._pool.has_results:
             task = self._pool.take_result()
             yield task.sensor, task
-        if not self._is_pooling():
+        if not self.is_pooling():
             yield from ((sensor, None) for sensor, _ in self.queues.take_small_records())
 
     def _update_sensors(self, updates: Iterator[tuple[int, AnalysisTask | None]]) -> list[int]:
@@ -188,18 +206,18 @@ class UpdateScheduler:
         """Return the number of batches that the event loop has analyzed, which determines the cost."""
         records, analysis = self._reports.records, None if task is None else task.analysis
         if task is not None and analysis is not None and not self._finish_task(task):
-            if sensor in records.large_sensors:
+            if records.has_large_record(sensor):
                 self.queues.add_sensors(max(QueueKind.LARGE_REQUIRED, task.kind), [sensor])
                 return 0
             analysis = None
         if analysis is None:
-            records.merge_due_backlog(sensor)
+            records.merge_due_reports(sensor)
         try:
             batch_count = self._deriver.update_sensor(sensor, analysis)
         finally:  # Its merge and its own events have queued it again.
-            if not records.has_due_backlog(sensor):
+            if not records.has_due_reports(sensor):
                 self.queues.remove_sensor(sensor, *QueueKind)
-            elif sensor in records.large_sensors:
+            elif records.has_large_record(sensor):
                 self.queues.remove_sensor(sensor, *SMALL_KINDS, QueueKind.LARGE_REQUIRED)
         return batch_count if analysis is None else 0
 
@@ -207,7 +225,7 @@ class UpdateScheduler:
         """Store its merge, if that still applies. Return whether its analysis does."""
         if task.merge is not None:
             if not self._reports.records.finish_merge(
-                task.sensor, task.inputs.record, task.reports, task.merge
+                task.sensor, task.inputs.record, task.pending, task.merge
             ):
                 return False
             task.inputs = msgspec.structs.replace(task.inputs, record=task.merge.record)
@@ -215,14 +233,14 @@ class UpdateScheduler:
 
     def _requeue_large_record(self, sensor: int) -> bool:
         """Return whether `sensor`, which has left the queues of SMALL_KINDS, has moved to LARGE_REQUIRED."""
-        if is_large := sensor in self._reports.records.large_sensors:
+        if is_large := self._reports.records.has_large_record(sensor):
             self.queues.add_sensors(QueueKind.LARGE_REQUIRED, [sensor])
         return is_large
 
     def _create_task(self, sensor: int, kind: QueueKind, time_s: int) -> AnalysisTask:
         reports = self._reports.records.read_due_reports(sensor)
         task = self._deriver.create_task(sensor, kind, time_s)
-        task.reports = reports
+        task.pending = reports
         return task
 
     def _submit_small_records(self, sensors: Iterator[tuple[int, QueueKind]], is_new: bool = False) -> None:
@@ -235,7 +253,7 @@ class UpdateScheduler:
                 with self._host.row_errors.isolate_sensor("alarms", sensor):
                     tasks.append(self._create_task(sensor, kind, time_s))
                     fact_count += count_facts(tasks[-1].inputs.record) + FACTS_PER_REPORT * len(
-                        tasks[-1].reports
+                        tasks[-1].pending.reports
                     )
             if fact_count >= FACTS_PER_JOB:
                 break
@@ -251,7 +269,7 @@ class UpdateScheduler:
                 self._pool.submit_tasks([self._create_task(sensor, kind, self._reports.clock.get_time_s())])
 
     def _is_enrolled(self, sensor: int) -> bool:
-        """Return False if the enrollment awaits the next version, and then merge its deferred reports."""
+        """Return False if the enrollment awaits the next version, and then merge its pending reports."""
         if not (is_enrolled := sensor < self._state.fleet.sensor_count):
-            self._reports.records.merge_due_backlog(sensor)
+            self._reports.records.merge_due_reports(sensor)
         return is_enrolled

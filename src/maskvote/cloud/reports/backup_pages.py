@@ -45,7 +45,7 @@ def export_pages(reports: ReportService) -> tuple[int, Iterator[bytes]]:
     cursors = {
         gateway: msgspec.msgpack.encode(cursor) for gateway, cursor in reports.export_cursors().items()
     }
-    deletion_count = _count_deletions(reports)
+    loss_count = _count_losses(reports)
     selections = [
         (table, keys[start : start + PAGE_ROW_COUNT])
         for table, keys in ((table, table.list_exported_keys()) for table in reports.tables.values())
@@ -55,15 +55,15 @@ def export_pages(reports: ReportService) -> tuple[int, Iterator[bytes]]:
     def iterate_pages() -> Iterator[Page]:
         for table, keys in selections:
             yield Page(table.name, {key: row for key in keys.tolist() if (row := table.export_row(key))})
-        if damaged_count := _count_deletions(reports) - deletion_count:
+        if damaged_count := _count_losses(reports) - loss_count:
             raise StalledError(f"{damaged_count} rows were damaged, and are being copied from the peers")
         yield Page(CURSOR_TABLE, cursors)
 
     return len(selections) + 1, map(msgspec.msgpack.encode, iterate_pages())
 
 
-def _count_deletions(reports: ReportService) -> int:
-    return sum(table.deletion_count for table in reports.tables.values())
+def _count_losses(reports: ReportService) -> int:
+    return sum(table.loss_count for table in reports.tables.values())
 
 
 def extend_pages_hash(previous_hash: bytes, page: bytes) -> bytes:
@@ -116,6 +116,7 @@ def validate_rows(reports: ReportService, page: Page) -> Iterator[None]:
 
 
 def _validate_record(row: bytes) -> None:
+    record_codec.validate_prefix(row)
     tables, deferred_reports = record_codec.decode_tables(row)
     for batches in filter(len, (tables.batches, tables.previous)):
         values = batches[:, _BATCH_COLUMNS]

@@ -13,8 +13,10 @@ from typing import Protocol
 import msgspec
 
 from maskvote.cloud.reports.anti_entropy import AntiEntropy
+from maskvote.cloud.reports.pending_copy import PendingCopy
 from maskvote.cloud.reports.pending_reports import get_pending_reports
 from maskvote.cloud.reports.record_store import RecordTable
+from maskvote.cloud.reports.records import decode_admitted_reports
 from maskvote.cloud.reports.replays import ReplayTracker
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
@@ -24,10 +26,10 @@ from maskvote.protocol.report_backhaul import (
     CopyState,
     CopyStatus,
     PassMarker,
-    PassProgress,
     PassRequest,
+    PendingReportPage,
+    PendingReportReceipt,
     QueueCursor,
-    UnmergedReports,
 )
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
@@ -65,13 +67,13 @@ class _Session:
     status: CopyStatus | None = None  # the peer's latest
     sent_status: CopyStatus | None = None
     is_absence_sent: bool = False
-    request: PassRequest | None = None  # the peer's, until the tables are loaded and flushed
-    sent_unflushed_count: int | None = None  # None until the flush for that request has started
+    request: PassRequest | None = None  # the peer's, until the tables are loaded and `pending_copy` is done
+    pending_copy: PendingCopy | None = None
     unsent_marker: PassMarker | None = None  # the answer to it, until the digests are announced
     pass_number: int = 0  # of this node's latest request
     was_log_caught_up: bool = False  # at that request
-    barrier_number: int = 0  # 0 unless that request needs the peer's deferred reports
-    unflushed_count: int = 0  # of the peer's sensors with such reports
+    barrier_number: int = 0  # 0 unless that request needs the peer's pending reports
+    unsent_count: int = 0  # of the peer's sensors with such reports
     request_id: bytes = b""  # It is unique, since an answer may have been queued in an earlier session.
     marker: PassMarker | None = None  # the answer to it
     is_pass_complete: bool = False
@@ -145,9 +147,9 @@ class CatchUp:
         return {peer: self._read_state(session.status) for peer, session in self._sessions.items()}
 
     def count_required_buckets(self) -> int:
-        """Return the number of buckets that this node's passes still await, or a peer's unflushed sensors."""
+        """Return the number of buckets that this node's passes still await, or a peer's unsent sensors."""
         return sum(
-            self._exchanges.count_required_buckets(peer) + session.unflushed_count
+            self._exchanges.count_required_buckets(peer) + session.unsent_count
             for peer, session in self._sessions.items()
         )
 
@@ -203,13 +205,21 @@ class CatchUp:
             case AbsenceNotice():
                 self._handle_absence_notice(peer)
             case PassRequest():
-                session.request, session.sent_unflushed_count = message, None
-            case PassProgress():
-                session.unflushed_count = message.sensor_count
-            case UnmergedReports() if message.sensor < self._state.next_fleet.sensor_count:
-                self._records.import_row(message.sensor, message.row)
+                session.request, session.pending_copy = message, None
+            case PendingReportPage() if message.request_id == session.request_id:
+                sensor_count, reports = (
+                    self._state.next_fleet.sensor_count,
+                    decode_admitted_reports(message.reports),
+                )
+                self._records.add_foreign_reports(
+                    item for item in reports if item.forwarded.sensor < sensor_count
+                )
+                session.unsent_count = message.remaining_sensor_count
+                self._host.send(peer, PendingReportReceipt(message.request_id))
+            case PendingReportReceipt() if session.pending_copy is not None:
+                session.pending_copy.handle_receipt(message.request_id)
             case PassMarker() if message.request_id == session.request_id:
-                session.marker, session.unflushed_count = message, 0
+                session.marker, session.unsent_count = message, 0
                 self._exchanges.start_pass(peer)
 
     def handle_tick(self) -> None:
@@ -290,7 +300,9 @@ class CatchUp:
     def _answer_request(self, peer: str, session: _Session) -> None:
         """The marker's status and cursors are no newer than the digests that precede it."""
         request = session.request
-        if request is not None and (not request.needs_deferred_reports or self._advance_flush(peer, session)):
+        if request is not None and (
+            not request.needs_pending_reports or self._advance_copy(peer, session, request)
+        ):
             cursors = self._cursors.export_cursors() if request.needs_cursors and self.is_complete else {}
             marker = PassMarker(request.request_id, self.get_status(), self._log.commit_index, cursors)
             session.request, session.unsent_marker = None, marker
@@ -299,17 +311,11 @@ class CatchUp:
             self._host.send(peer, session.unsent_marker)
             session.unsent_marker = None
 
-    def _advance_flush(self, peer: str, session: _Session) -> bool:
-        """Return whether the reports that were deferred at the request are in the rows, or were sent."""
-        if session.sent_unflushed_count is None:
-            session.sent_unflushed_count = 0
-            self._records.flush_backlogs()
-        if (count := self._records.count_unflushed_sensors()) != session.sent_unflushed_count:
-            session.sent_unflushed_count = count
-            self._host.send(peer, PassProgress(count))
-        for sensor in () if count else self._records.list_failed_sensors():
-            self._host.send(peer, UnmergedReports(sensor, self._records.export_row(sensor)))
-        return not count
+    def _advance_copy(self, peer: str, session: _Session, request: PassRequest) -> bool:
+        """Return whether the reports that were pending at the request are in the rows, or were sent."""
+        if session.pending_copy is None:
+            session.pending_copy = PendingCopy(self._host, peer, request.request_id, self._records.pending)
+        return session.pending_copy.is_done
 
     def _advance_pass(self, peer: str, session: _Session) -> None:
         if (marker := session.marker) is not None and not session.is_pass_complete:
@@ -327,7 +333,7 @@ class CatchUp:
             and session.is_pass_complete
             and self._read_state(session.status) > self._read_state(marker.status)
         )
-        # An outdated node does not wait for the peer's deferred reports, and repeats a barrier's pass later.
+        # An outdated node does not wait for the peer's pending reports, and repeats a barrier's pass later.
         barrier_number = self._barrier_number if self._is_current else 0
         is_stale = session.pass_number < self._pass_number or session.barrier_number < barrier_number
         is_stale |= session.was_log_caught_up != self._log.is_caught_up
@@ -339,7 +345,7 @@ class CatchUp:
             self._host.send(
                 peer,
                 PassRequest(
-                    session.request_id, not self.is_complete, needs_deferred_reports=barrier_number > 0
+                    session.request_id, not self.is_complete, needs_pending_reports=barrier_number > 0
                 ),
             )
             if not self._is_current:

@@ -1,9 +1,13 @@
 """The stored form of a sensor's record: tables of uint32, packed as bit planes and compressed.
 
 A row of release 0.4.0 ends after the archive or the previous scores, and later ones add an extension. It is
-omitted if it has only zeros, so that equal facts have equal bytes whichever release has encoded them.
+omitted if it has only zeros, so that equal facts have equal content whichever release has encoded them.
+
+Deflate does not specify the compressed bytes, so nodes compare a digest of the content. It precedes those
+bytes, except in a row of 0.5.0 or earlier, so that a node's start need not decompress every record.
 """
 
+import hashlib
 import struct
 import zlib
 from collections.abc import Sequence
@@ -37,6 +41,8 @@ ARCHIVE_COLUMN_COUNT = 5
 
 MAX_DECOMPRESSED_SIZE_BYTES = 2**21  # A record at all of its limits has 1.8 MB.
 
+_DIGEST_MARKER, _DIGEST_SIZE_BYTES = b"\x07", 8  # No deflate stream starts with block type 3 (RFC 1951).
+_PREFIX_SIZE_BYTES = len(_DIGEST_MARKER) + _DIGEST_SIZE_BYTES
 _HEADER = struct.Struct("<BHHHH")  # the numbers of origins, batches, archived batches, arrivals and tokens
 _COUNT = struct.Struct("<H")  # of the previous scores
 _ORIGIN = struct.Struct(f"<{JOURNAL_ID_SIZE_BYTES}sH?I")  # an Origin and its rank
@@ -134,7 +140,7 @@ def count_facts(data: bytes) -> int:
     16 archived batches count as one, since nothing dates them.
     """
     try:
-        header = zlib.decompressobj(-zlib.MAX_WBITS).decompress(data, _HEADER.size)
+        header = zlib.decompressobj(-zlib.MAX_WBITS).decompress(_remove_prefix(data), _HEADER.size)
         _, batch_count, archived_count, arrival_count, token_count = _HEADER.unpack(header)
     except (zlib.error, struct.error):
         return 0
@@ -161,19 +167,52 @@ def encode_tables(tables: RecordTables) -> bytes:
     has_extension = any(extension)
     if len(tables.previous) or has_extension:
         parts += [_COUNT.pack(len(tables.previous)), _pack_table(tables.previous, _PREVIOUS_LAYOUT)]
-    return zlib.compress(b"".join(parts) + extension * has_extension, wbits=-zlib.MAX_WBITS)
+    content = b"".join(parts) + extension * has_extension
+    return _build_prefix(content) + zlib.compress(content, wbits=-zlib.MAX_WBITS)
+
+
+def compute_content_digest(data: bytes) -> bytes:
+    """Identify the content of a row, and any reports after it. A malformed row identifies itself."""
+    if data.startswith(_DIGEST_MARKER):
+        return data[:_PREFIX_SIZE_BYTES]
+    try:
+        content, suffix = decompress_record(data)
+    except ValueError:
+        return data
+    return _build_prefix(content) + suffix
+
+
+def append_suffix(data: bytes, suffix: bytes) -> bytes:
+    """`data` has none. The result has no digest, which would omit `suffix`."""
+    return _remove_prefix(data) + suffix
+
+
+def _build_prefix(content: bytes) -> bytes:
+    return _DIGEST_MARKER + hashlib.sha256(content).digest()[:_DIGEST_SIZE_BYTES]
+
+
+def _remove_prefix(data: bytes) -> bytes:
+    return data[_PREFIX_SIZE_BYTES:] if data.startswith(_DIGEST_MARKER) else data
 
 
 def decompress_record(data: bytes) -> tuple[bytes, bytes]:
     """Return the content, and the bytes that follow it in `data`. Raises ValueError."""
     decompressor = zlib.decompressobj(-zlib.MAX_WBITS)
     try:
-        content = decompressor.decompress(data, MAX_DECOMPRESSED_SIZE_BYTES)
+        content = decompressor.decompress(_remove_prefix(data), MAX_DECOMPRESSED_SIZE_BYTES)
     except zlib.error as error:
         raise ValueError(f"a sensor's record of {len(data)} bytes is malformed: {error}") from error
     if not decompressor.eof:
         raise ValueError(f"a sensor's record is truncated, or exceeds {MAX_DECOMPRESSED_SIZE_BYTES} bytes")
     return content, decompressor.unused_data
+
+
+def validate_prefix(data: bytes) -> None:
+    """Raise ValueError if `data` starts with a digest that is not that of its content."""
+    if data.startswith(_DIGEST_MARKER) and data[:_PREFIX_SIZE_BYTES] != compute_content_digest(
+        _remove_prefix(data)
+    ):
+        raise ValueError("the digest of a sensor's record is wrong")
 
 
 def decode_tables(data: bytes) -> tuple[RecordTables, bytes]:

@@ -18,7 +18,7 @@ LOADED_KEYS_PER_STEP = 1024
 DIGEST_TYPE = np.dtype("<u8")
 
 Digests = NDArray[np.uint64]
-# Commutative and idempotent. Equal contents must have equal bytes.
+# Commutative and idempotent
 MergeFunction = Callable[[bytes, bytes], bytes]
 
 
@@ -41,6 +41,7 @@ class ReplicatedTable:
         self._next_loaded_key = 0
         self._damaged_keys: set[int] = set()  # at the loading, so they have no digest
         self.deletion_count = 0
+        self.loss_count = 0  # of data that `export_row` would have, deleted rows included
 
     @property
     def is_loaded(self) -> bool:
@@ -126,6 +127,7 @@ class ReplicatedTable:
         """The other cloud nodes' rows take its place, unless they delete theirs too."""
         self._store.delete(self.name, key, key + 1)
         self.deletion_count += 1
+        self.loss_count += 1
         self._announce_change(key, b"")
 
     def get_row_digests(self, bucket: int) -> Digests:
@@ -146,9 +148,13 @@ class ReplicatedTable:
         for listener in self._listeners:
             listener(key)
 
+    def _identify_content(self, value: bytes) -> bytes:
+        """Equal contents must give equal bytes."""
+        return value
+
     def _set_digest(self, key: int, value: bytes) -> None:
         if key >= len(self._digests):
             size = max(BUCKET_KEY_COUNT, 1 << key.bit_length())
             self._digests = np.pad(self._digests, (0, size - len(self._digests)))
-        digest = hashlib.sha256(key.to_bytes(8) + value).digest()
+        digest = hashlib.sha256(key.to_bytes(8) + self._identify_content(value)).digest()
         self._digests[key] = int.from_bytes(digest[: DIGEST_TYPE.itemsize]) | 1 if value else 0

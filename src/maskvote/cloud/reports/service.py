@@ -13,9 +13,9 @@ from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.reports.contacts import CONTACT_TABLE, DEVICE_TABLE, ContactTable
 from maskvote.cloud.reports.keyring import Keyring
 from maskvote.cloud.reports.label_pages import PageDistributor
-from maskvote.cloud.reports.record_store import DEFERRED_TABLE
 from maskvote.cloud.reports.records import Journal, Record
 from maskvote.cloud.reports.replicated_table import MergeFunction, ReplicatedTable
+from maskvote.cloud.reports.segment_log import SEGMENT_TABLE
 from maskvote.cloud.reports.skipped_reports import SKIPPED_TABLE
 from maskvote.cloud.reports.tokens import TOKEN_KEY_TABLE, TokenKeys
 from maskvote.cloud.reports.uploads import CURSOR_TABLE, UploadReader
@@ -29,6 +29,7 @@ from maskvote.protocol.keys import get_gateway_name, parse_node_name
 from maskvote.protocol.sensor_messages import CLOCK_ID_SIZE_BYTES, ClockReading
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Callback, Host
+from maskvote.runtime.worker_pool import WorkerPool
 
 TICK_INTERVAL_S = 1.0
 TOKENS_PER_STEP = 64  # They take about 3 ms.
@@ -55,12 +56,16 @@ class ReportService:
         self.pages = PageDistributor(host, state)
         tables = self.records, self.migrated, self.contacts.table, self.devices.table
         self.tables = {table.name: table for table in tables}
-        self._uploads = UploadReader(host, state, self.clock, admission, self.contacts, self.devices)
+        self.workers = WorkerPool(host)
+        self._uploads = UploadReader(
+            host, state, self.clock, admission, self.contacts, self.devices, self.workers
+        )
         self.replays = self._uploads.replays
         self._anti_entropy = AntiEntropy(host, self.tables)
         self.catch_up = CatchUp(host, state, credentials.index, self._anti_entropy, self._uploads)
         self.records.add_listener(self._request_deleted_record)
-        self.records.on_loss, self.records.on_conflict = self._request_sensor_reports, self._announce_conflict
+        self.records.on_loss, self.records.on_conflict = self._uploads.reset_cursors, self._announce_conflict
+        self.records.load_pending_reports()
         self._gateways: dict[str, None] = {}  # an ordered set
         self._sent_token, self._gateways_without_token = b"", dict[str, None]()
         self._reading_start_s = host.duration_clock.get_time_s()  # of the gateways' queues
@@ -224,8 +229,8 @@ class ReportService:
             self._uploads.reset_cursor(key)
         elif table == COPY_TABLE:
             self.catch_up.write_row()
-        elif table == DEFERRED_TABLE:
-            self.records.repair_deferred_row(key)
+        elif table == SEGMENT_TABLE:
+            self.records.pending.repair_row(key)
         elif table == TOKEN_KEY_TABLE:
             self._tokens.write_row(key)
 
@@ -244,6 +249,7 @@ class ReportService:
             self._host.clock.call_later(0, self._load_tables)
             return
         self.catch_up.is_loaded = True
+        self.records.announce_pending_reports(self.records.pending.list_sensors())
         self.handle_log_change()
         while self._load_callbacks:
             self._load_callbacks.pop(0)()
@@ -256,6 +262,7 @@ class ReportService:
         self._send_token()
         self._anti_entropy.update_exchanges()
         self._uploads.retry_unknown_keys()
+        self.records.pending.run_maintenance(TICK_INTERVAL_S)
         self.catch_up.handle_tick()
         self._update_copy_state()
 
@@ -318,22 +325,22 @@ class ReportService:
         """The gateways may have the only other copies of the latest reports."""
         if self._deletion_count != self.records.deletion_count:
             self._deletion_count = self.records.deletion_count
-            self._request_sensor_reports(sensor)
+            self._uploads.reset_cursors(set(list_sensor_gateways(self._state, sensor)))
 
     def _announce_conflict(self, sensor: int, journal_id: bytes) -> None:
         """A gateway sees only its own queue. Its next receipt then makes the sensor start a new journal."""
         gateways = list(map(get_gateway_name, list_sensor_gateways(self._state, sensor)))
         self._host.broadcast(gateways, messages.JournalConflict(sensor, journal_id))
 
-    def _request_sensor_reports(self, sensor: int) -> None:
-        for gateway in list_sensor_gateways(self._state, sensor):
-            self._uploads.reset_cursor(gateway)
-
     def _delete_unlisted_sensors(self) -> None:
         """After a restore, the indexes that the backup lacks will belong to other sensors."""
         log = self._state.log
         if log.is_caught_up and self.is_loaded and self._checked_incarnation != log.incarnation_counter:
             self._checked_incarnation = log.incarnation_counter
+            sensors = self.records.pending.list_sensors()
+            for sensor in sensors[sensors >= self._state.next_fleet.sensor_count].tolist():
+                self.records.pending.discard_reports(sensor)
+                self.records.delete_row(sensor)
             for table in self.tables.values():
                 keys = table.list_keys()
                 for key in keys[keys >= table.get_key_count(self._state.next_fleet.sensor_count)].tolist():

@@ -9,6 +9,8 @@ have seen anyway, but proves no arrival.
 """
 
 import hmac
+from functools import lru_cache
+from typing import NamedTuple
 
 import msgspec
 
@@ -76,14 +78,25 @@ class TokenKeys:
     def create_token(self, time_s: int) -> bytes:
         return _compute_token(self.own_key, time_s // 60)
 
+    def get_key_set(self) -> "TokenKeySet":
+        return TokenKeySet(self.own_key, tuple(self._keys.values()), self._replacement_times_s)
+
+
+class TokenKeySet(NamedTuple):
+    """`keys` are the current ones of all cloud nodes, and `replacement_times_s` is by replaced key."""
+
+    own_key: bytes
+    keys: tuple[bytes, ...]
+    replacement_times_s: dict[bytes, int]
+
     def find_token_time_s(self, token: bytes, now_s: int) -> int | None:
         """Return the start of the minute in which any cloud node issued `token`."""
         latest = (now_s + MAX_CLOCK_DIFFERENCE_S) // 60
         latest -= (latest - int.from_bytes(token)) % MINUTE_MODULUS
         for minute in range(latest, max(latest - MAX_TOKEN_AGE_MINUTES, -1), -MINUTE_MODULUS):
             min_time_s = 60 * minute - MAX_CLOCK_DIFFERENCE_S
-            replaced_keys = (key for key, time_s in self._replacement_times_s.items() if time_s >= min_time_s)
-            keys = *self._keys.values(), *replaced_keys
+            replaced_keys = (key for key, time_s in self.replacement_times_s.items() if time_s >= min_time_s)
+            keys = *self.keys, *replaced_keys
             if any(hmac.compare_digest(token, _compute_token(key, minute)) for key in keys):
                 return 60 * minute
         return None
@@ -98,7 +111,7 @@ class TokenKeys:
     def is_arrival_proven(self, report: ForwardedReport) -> bool:
         return bool(report.arrival_proof) and any(
             hmac.compare_digest(report.arrival_proof, _compute_arrival_proof(key, report, report.arrival_s))
-            for key in self._keys.values()
+            for key in self.keys
         )
 
 
@@ -108,6 +121,7 @@ def _compute_arrival_proof(key: bytes, report: ForwardedReport, arrival_s: int) 
     return hmac.digest(key, message, "sha256")[:ARRIVAL_PROOF_SIZE_BYTES]
 
 
+@lru_cache(2**16)
 def _compute_token(key: bytes, minute: int) -> bytes:
     tag = int.from_bytes(hmac.digest(key, minute.to_bytes(4), "sha256")[:TOKEN_SIZE_BYTES])
     return (tag - tag % MINUTE_MODULUS + minute % MINUTE_MODULUS).to_bytes(TOKEN_SIZE_BYTES)

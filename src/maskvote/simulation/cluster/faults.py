@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from maskvote.protocol.keys import CLOUD_NODE_COUNT
+from maskvote.runtime.segment_files import SEGMENT_DIRECTORY_NAME
 from maskvote.runtime.store import STORE_FILE_NAME
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.messages import Breakpoint, Resume, SetBreakpoints
@@ -217,3 +218,5 @@ class FaultInjector:
             contextlib.closing(sqlite3.connect(directory / STORE_FILE_NAME)) as copy,
         ):
             source.backup(copy)
+        with contextlib.suppress(FileNotFoundError, shutil.Error):  # The node may delete a segment meanwhile.
+            shutil.copytree(store_file.with_name(SEGMENT_DIRECTORY_NAME), directory / SEGMENT_DIRECTORY_NAME)

@@ -1,11 +1,13 @@
-"""A Store in memory that can lose unsynced writes, roll back, fill up and damage rows."""
+"""A Store and SegmentFiles in memory that can lose unsynced writes, roll back, fill up and be damaged."""
 
+import zlib
 from collections.abc import Callable
 
 from maskvote.errors import DamagedRowError, StorageError
 from maskvote.runtime.store import MAX_KEY, RowId
 
 Tables = dict[str, dict[int, bytes]]
+FILE_TABLE = "segment files"  # Snapshots and faults treat the files as its rows.
 
 
 class DamagedValue(bytes):
@@ -18,6 +20,7 @@ class SimulatedDisk:
     def __init__(self) -> None:
         self.durable: Tables = {}
         self.is_full = False
+        self.segment_files = SimulatedFiles(self)
         self.on_synced_put: Callable[[str, int, bytes | None, bytes], None] = lambda table, key, old, new: (
             None
         )
@@ -67,7 +70,7 @@ class SimulatedDisk:
                 else:
                     rows[key] = value
         puts = self._unsynced_puts
-        self.drop_unsynced_writes()
+        self._unsynced, self._unsynced_puts = {}, []
         for put in puts:
             self.on_synced_put(*put)
 
@@ -81,9 +84,17 @@ class SimulatedDisk:
         ], None
 
     def damage_row(self, table: str, key: int) -> None:
-        self.durable[table][key] = DamagedValue(self.durable[table][key])
+        """A file has no checksum of the disk's own, so one of its bits flips."""
+        value = self.durable[table][key]
+        if table == FILE_TABLE:
+            flipped = bytearray(value or b"\0")
+            flipped[zlib.crc32(value) % len(flipped)] ^= 1
+            self.durable[table][key] = bytes(flipped)
+        else:
+            self.durable[table][key] = DamagedValue(value)
 
     def drop_unsynced_writes(self) -> None:
+        self.segment_files.tear_unsynced_writes()
         self._unsynced, self._unsynced_puts = {}, []
 
     def take_snapshot(self) -> Tables:
@@ -92,3 +103,37 @@ class SimulatedDisk:
     def restore_snapshot(self, snapshot: Tables) -> None:
         self.drop_unsynced_writes()
         self.durable = {table: dict(rows) for table, rows in snapshot.items()}
+
+
+class SimulatedFiles:
+    def __init__(self, disk: SimulatedDisk) -> None:
+        self._disk = disk
+        self._unsynced: dict[int, bytes] = {}  # by number: the bytes after the durable ones
+
+    def list_numbers(self) -> list[int]:
+        return sorted({*self._disk.durable.get(FILE_TABLE, ()), *self._unsynced})
+
+    def append(self, number: int, data: bytes) -> None:
+        self._unsynced[number] = self._unsynced.get(number, b"") + data
+
+    def read(self, number: int, offset: int, size_bytes: int, is_cache_bypassed: bool = False) -> bytes:
+        data = self._disk.durable.get(FILE_TABLE, {}).get(number, b"") + self._unsynced.get(number, b"")
+        return data[offset : offset + size_bytes]
+
+    def sync(self) -> None:
+        if self._unsynced and self._disk.is_full:
+            raise StorageError("cannot write the segments: no space left on device")
+        self._write_tails(lambda data: data)
+
+    def delete(self, number: int) -> None:
+        self._unsynced.pop(number, None)
+        self._disk.durable.get(FILE_TABLE, {}).pop(number, None)
+
+    def tear_unsynced_writes(self) -> None:
+        """Each file has its new size, and only a part of its new bytes."""
+        self._write_tails(lambda data: data[: zlib.crc32(data) % (len(data) + 1)].ljust(len(data), b"\0"))
+
+    def _write_tails(self, convert_tail: Callable[[bytes], bytes]) -> None:
+        while self._unsynced:
+            (number, data), files = self._unsynced.popitem(), self._disk.durable.setdefault(FILE_TABLE, {})
+            files[number] = files.get(number, b"") + convert_tail(data)

@@ -66,6 +66,7 @@ class Machine(Generic[NodeT]):
             scheduler.random.randbytes,
         )
         self.host.worker = InlineWorker(clock, self.worker_delay_s)
+        self.host.segment_files = self.disk.segment_files
         self.host.scrub_interval_s = SCRUB_INTERVAL_S
         self.host.versions.highest_version = self.highest_version
         try:

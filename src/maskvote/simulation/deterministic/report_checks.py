@@ -1,13 +1,19 @@
 """No acknowledged report is lost, unless every node that was said to have it is lost or revoked."""
 
+from contextlib import suppress
 from typing import Any
+
+import msgspec
 
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.records import Record
+from maskvote.cloud.reports.segment_blocks import decode_blocks, decode_entries
+from maskvote.cloud.reports.segment_log import SEGMENT_TABLE, SegmentRow
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.simulation.deterministic.checker import require
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.deployment import CLOUD_NAMES
+from maskvote.simulation.deterministic.disk import FILE_TABLE
 from maskvote.simulation.deterministic.machine import Machine
 
 _BatchId = tuple[int, str, int]  # (sensor, journal ID, number)
@@ -53,7 +59,7 @@ class ReportChecker:
             self._receipt_times_s.setdefault(((*journal, fields["first_number"] + offset), gateway), now_s)
 
     def _check_saved_batch(self, batch: _BatchId, gateway: str, receipt_s: float) -> None:
-        if any(has_batch(cloud, batch) for cloud in self._cluster.clouds):
+        if any(has_batch(cloud, batch) or has_pending_batch(cloud, batch) for cloud in self._cluster.clouds):
             self._saved.add((batch, gateway))
         else:
             require(
@@ -69,3 +75,18 @@ def has_batch(cloud: Machine[Any], batch: _BatchId) -> bool:
         for journal in journals
         for stored in journal.batches
     )
+
+
+def has_pending_batch(cloud: Machine[Any], batch: _BatchId) -> bool:
+    """Whether the synced part of a segment has it."""
+    files, rows = (cloud.disk.durable.get(table, {}) for table in (FILE_TABLE, SEGMENT_TABLE))
+    for number, value in rows.items():
+        row = msgspec.msgpack.decode(value, type=SegmentRow)
+        with suppress(ValueError):
+            for block in decode_blocks(files.get(number, b"")[: row.size_bytes], row.salt):
+                for admitted in decode_entries(block):
+                    report, (sensor, journal_id, batch_number) = admitted.decode_report(), batch
+                    is_own = (admitted.forwarded.sensor, report.journal_id.hex()) == (sensor, journal_id)
+                    if is_own and 0 <= batch_number - report.first_number < len(report.batches):
+                        return True
+    return False
