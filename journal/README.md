@@ -82,6 +82,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Draining a backlog of reports](report-backlog.md)
 - [The throughput of reports and labels](report-throughput.md)
 - [The report path with a million sensors](report-storm.md)
+- [Reports as a log and a table](report-segments.md)
 - [The night table](night-table.md)
 - [When a cloud node has caught up](catching-up.md)
 - [Labels for single clips, and the sensor's wall clock](labels-by-position.md)
