@@ -16,7 +16,7 @@ from maskvote.protocol.versions import compute_version_hash
 from maskvote.protocol.votes import decode_statistics
 from maskvote.release.threshold import compute_threshold_statistic
 from maskvote.training.local_training import compute_expected_vote, compute_margins
-from maskvote.training.review_votes import NO_LABEL, Site, Teachers, compute_review_vote
+from maskvote.training.review_votes import NO_LABEL, OFFSET_STEP_COUNT, Site, Teachers, compute_review_vote
 from maskvote.training.vote import encode_vote
 from tests.export.runners import Result
 from tests.firmware.board import Status, create_network, get_self_trained_settings
@@ -37,10 +37,10 @@ from tests.recordings.clip_files import create_model
 MAX_RMS_ERROR = 0.001
 
 
-def commit_balanced_version(network, features, quantile):
+def commit_balanced_version(network, features, quantile, step_count=1000):
     """Commit a version whose threshold is that quantile of the scores of `features`."""
     network.commit_round()
-    levels, step = network.version.publication.levels, network.random.randrange(1000)
+    levels, step = network.version.publication.levels, network.random.randrange(step_count)
     scores = compute_margins(network.parameters.settings, Publication(levels, 0, 0.0), features)
     network.commit_round(
         publication=Publication(levels, step, float(np.float16(np.quantile(scores, quantile))))
@@ -83,7 +83,7 @@ def test_labelled_vote_agrees(label_values):
     )
 
 
-def check_review_vote(network, clip_count, seed):
+def check_review_vote(network, clip_count, seed, step_count=1000):
     settings, rng, sensor_index = network.parameters.settings, np.random.default_rng(seed), 977 * seed
     labels = np.where(
         rng.random(clip_count) < (0, 0.2, 0.6, 1)[seed % 4], rng.integers(0, 2, clip_count), NO_LABEL
@@ -91,7 +91,7 @@ def check_review_vote(network, clip_count, seed):
     sensor, features = start_site(network, sensor_index, labels, rng)
     initial = network.enrollment.genesis.publication
     teacher = Teacher(2, commit_balanced_version(network, features, rng.uniform(0.2, 1)))
-    publication = commit_balanced_version(network, features, rng.uniform(0.2, 0.8))
+    publication = commit_balanced_version(network, features, rng.uniform(0.2, 0.8), step_count)
     has_teacher, has_new_sounds = seed % 3 > 0 and not settings.is_self_trained, seed % 5 == 0
     sections = encode_version(network) | encode_teacher(network, teacher)
     sections |= encode_sounds(network, 3) if has_new_sounds else {}
@@ -111,11 +111,11 @@ def test_review_vote_and_statistic_agree(clip_count):
     check_review_vote(create_network(seed=clip_count), clip_count, seed=clip_count)
 
 
-@pytest.mark.parametrize("clip_count", [4, 9, 18, 23, 32, 33, 45, 56])
+@pytest.mark.parametrize("clip_count", [4, 9, 12, 16, 18, 20, 23, 24, 28, 32, 33, 40, 45, 56])
 def test_self_trained_vote_on_all_layers_agrees(clip_count):
     network = create_network(settings := get_self_trained_settings(), seed=clip_count)
     assert settings.vote_bit_count == settings.weight_count
-    check_review_vote(network, clip_count, seed=clip_count)
+    check_review_vote(network, clip_count, seed=clip_count, step_count=2 * OFFSET_STEP_COUNT)
 
 
 def test_review_vote_agrees_on_the_settings_of_release_0_1_0():

@@ -58,8 +58,12 @@ def test_leak_posterior_equals_an_enumeration_of_all_labels(seed):
     margins = np.random.default_rng(seed).normal(0, 2, 2 + 2 * seed).astype(np.float32)
     labels = np.array(list(itertools.product((0, 1), repeat=len(margins))))
     counts, shares = labels.sum(axis=1), review_votes.LEAK_SHARES
-    priors = review_votes.LEAK_SHARE_PRIOR @ (shares**counts * (1 - shares) ** (len(margins) - counts))
-    is_run = ((np.diff(labels, prepend=0) == 1).sum(axis=1) == 1) & (counts >= review_votes.MIN_RUN_LENGTH)
+    priors = review_votes.TEACHER_PARAMETERS.get_leak_share_prior() @ (
+        shares**counts * (1 - shares) ** (len(margins) - counts)
+    )
+    is_run = ((np.diff(labels, prepend=0) == 1).sum(axis=1) == 1) & (
+        counts >= review_votes.TEACHER_PARAMETERS.min_run_length
+    )
     priors += review_votes.RUN_PRIOR * is_run / max(1, is_run.sum())
     likelihoods = review_votes.LIKELIHOOD_FLOOR + expit((2 * labels - 1) * margins / review_votes.TEMPERATURE)
     expected = np.average(labels, axis=0, weights=priors * likelihoods.prod(axis=1))
@@ -98,7 +102,11 @@ def test_transplanted_leaks_score_higher_than_transplanted_other_sounds():
         )
         batch = review_votes.draw_review_batch(settings, 0, site)
         margins.append(
-            compute_margins(settings, publication, batch.features[-2 * review_votes.TRANSPLANTS_PER_CLASS :])
+            compute_margins(
+                settings,
+                publication,
+                batch.features[-2 * review_votes.TEACHER_PARAMETERS.transplants_per_class :],
+            )
         )
     no_leaks, leaks = np.split(np.array(margins), 2, axis=1)
     assert np.mean(leaks > 0) > np.mean(no_leaks > 0) + 0.3

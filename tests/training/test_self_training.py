@@ -10,7 +10,8 @@ from maskvote.model.mask import Publication
 from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE, TrainingSettings, create_settings
 from maskvote.model.specification import compute_specification_hash
 from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
-from maskvote.training import whitening
+from maskvote.training import review_votes, whitening
+from maskvote.training.local_training import compute_view_margins
 from maskvote.training.pretraining import create_pretrained_settings
 from maskvote.training.review_votes import NO_LABEL, Site, Teachers, review_site
 from maskvote.training.round_counts import choose_round_counts
@@ -28,7 +29,7 @@ def trusted(fleet: FleetData) -> LabelledClips:
 
 @pytest.fixture(scope="module")
 def settings(trusted: LabelledClips) -> TrainingSettings:
-    return create_pretrained_settings(trusted, 1, width=8, pretraining_step_count=100, recipe="self_training")
+    return create_pretrained_settings(trusted, 1, width=8, recipe="self_training")
 
 
 def test_a_vote_covers_all_layers(trusted):
@@ -73,3 +74,26 @@ def test_the_current_version_alone_labels_the_clips(fleet, settings):
     silent, alarming = (Publication(settings.initial_levels, 0, threshold) for threshold in (1000.0, -1000.0))
     assert review_site(settings, silent, Teachers(alarming, alarming), site).targets.max() < 0.01
     assert review_site(settings, alarming, Teachers(silent, silent), site).targets.min() > 0.9
+
+
+def label_site(settings, features, step, threshold):
+    publication = Publication(settings.initial_levels, step, threshold)
+    site = Site(0, features, np.full(len(features), NO_LABEL, np.int8), b"")
+    return review_site(settings, publication, Teachers(publication, publication), site).targets
+
+
+def test_a_run_of_weak_alarms_is_a_leak_only_after_the_first_steps(trusted, settings):
+    features = trusted.features[:1, [1, 1]].repeat(8, axis=0)
+    score = compute_view_margins(settings, Publication(settings.initial_levels, 0, 0.0), features)[0, 0]
+    assert label_site(settings, features, 0, score - 0.7).max() < 0.1
+    assert label_site(settings, features, review_votes.OFFSET_STEP_COUNT, score - 0.7).min() > 0.5
+
+
+def test_a_run_of_alarms_that_the_steady_view_contradicts_is_no_leak(trusted, settings):
+    scores = compute_view_margins(settings, Publication(settings.initial_levels, 0, 0.0), trusted.features)[
+        :, 0
+    ]
+    loud, quiet = trusted.features[[scores.argmax(), scores.argmin()], 0]
+    threshold, step = float(scores.max()) - 1, review_votes.OFFSET_STEP_COUNT
+    assert label_site(settings, np.tile([loud, quiet], (8, 1, 1)), step, threshold).max() < 0.1
+    assert label_site(settings, np.tile([quiet, loud], (8, 1, 1)), step, threshold).min() > 0.5

@@ -136,6 +136,10 @@ def _list_constants(model: Model) -> dict[str, object]:
             for name, value in vars(module).items()
             if isinstance(value, int | float) and not name.startswith("_")
         },
+        **{
+            f"REVIEW_{name.upper()}": value
+            for name, value in review_votes.get_review_parameters(settings)._asdict().items()
+        },
         "MODEL_VERSION": model.version,
         "THRESHOLD": float(model.publication.threshold),
         "SEED": f"UINT64_C({settings.seed})",
@@ -243,11 +247,7 @@ def _list_vote_tables(model: Model) -> Tables:
     tables: Tables = {
         "vote_starts": _list_vote_starts(settings),
         "leak_shares": review_votes.LEAK_SHARES,
-        "leak_share_prior": (
-            review_votes.SELF_TRAINING_SHARE_PRIOR
-            if settings.is_self_trained
-            else review_votes.LEAK_SHARE_PRIOR
-        ),
+        "leak_share_prior": review_votes.get_review_parameters(settings).get_leak_share_prior(),
     }
     if not settings.initial_levels:
         views = np.frombuffer(settings.calibration_features, "<f2").astype(np.float32)

@@ -35,17 +35,36 @@ void maskvote_load_centered_clip(maskvote_site *site, uint32_t row, float *clip)
         maskvote_center_view(view, view);
 }
 
-void maskvote_compute_margins(maskvote_site *site, maskvote_model_kind kind, float *margins)
+/* The steady view, which is the last, gives `steady_share` of each score, and the highest view the rest. */
+static void compute_blended_margins(maskvote_site *site, maskvote_model_kind kind, float steady_share, float *margins)
 {
     maskvote_voting_workspace *workspace = site->workspace;
     maskvote_vote_scratch *scratch = maskvote_get_scratch(workspace);
     site->is_damaged |= !maskvote_load_model(site->models, kind, &scratch->record.models.model, workspace->levels);
     const float threshold = scratch->record.models.model.header.threshold;
     for (uint32_t row = 0; row < site->row_count; row++) {
+        float highest = -INFINITY, score = 0.0f;
         load_clip(site, row, workspace->features);
-        margins[row] =
-            maskvote_score_views(workspace->levels, workspace->features, scratch->values.activations) - threshold;
+        for (int start = 0; start < MASKVOTE_FEATURE_COUNT; start += MASKVOTE_VIEW_SIZE) {
+            score = maskvote_run_forward(workspace->levels, workspace->features + start, scratch->values.activations, NULL);
+            highest = get_maximum(highest, score);
+        }
+        margins[row] = highest + steady_share * (score - highest) - threshold;
     }
+}
+
+void maskvote_compute_margins(maskvote_site *site, maskvote_model_kind kind, float *margins)
+{
+    compute_blended_margins(site, kind, 0.0f, margins);
+}
+
+/* The steady view and the offset keep the false alarms of version 0 from confirming themselves. */
+static void compute_self_training_margins(maskvote_site *site, float *margins)
+{
+    compute_blended_margins(site, MASKVOTE_MODEL_HELD_VERSION, MASKVOTE_REVIEW_STEADY_VIEW_SHARE, margins);
+    const float remaining_share = 1 - (float)site->models->version.step / MASKVOTE_REVIEW_OFFSET_STEP_COUNT;
+    for (uint32_t row = 0; row < site->row_count; row++)
+        margins[row] -= MASKVOTE_REVIEW_START_MARGIN_OFFSET * get_maximum(remaining_share, 0.0f);
 }
 
 static maskvote_label get_label(const maskvote_site *site, uint32_t row)
@@ -140,10 +159,7 @@ void maskvote_review_site(maskvote_site *site)
 {
     float margins[MAX_ROW_COUNT];
     select_rows(site);
-    if (MASKVOTE_IS_SELF_TRAINED)
-        maskvote_compute_margins(site, MASKVOTE_MODEL_HELD_VERSION, margins);
-    else
-        combine_margins(site, margins);
+    (MASKVOTE_IS_SELF_TRAINED ? compute_self_training_margins : combine_margins)(site, margins);
     for (uint32_t row = 0; row < site->row_count; row++) {
         const maskvote_label label = get_label(site, row);
         if (label != MASKVOTE_UNLABELLED)
