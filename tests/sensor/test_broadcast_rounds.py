@@ -150,7 +150,7 @@ def test_the_standby_broadcasts_while_the_primary_is_dead():
 def test_a_restart_of_the_gateway_between_announcement_and_broadcast_loses_no_invitation():
     network = RoundNetwork()
     network.start_voters()
-    network.clock.advance_time(0.33 * PERIOD_S)
+    network.clock.advance_time(0.25 * PERIOD_S)
     waiting = {index for index, agent in network.agents.items() if agent.rounds.get_start_s() < np.inf}
     network.start_gateway(0, network.kill_gateway(0))
     network.count_votes(3)

@@ -4,7 +4,7 @@ import hmac
 import math
 from dataclasses import dataclass, field
 
-from maskvote.gateway.broadcast_windows import TimedFrame
+from maskvote.gateway.broadcast_windows import GOLDEN_RATIO, TimedFrame
 from maskvote.gateway.duty_cycle import Priority
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import broadcasts
@@ -90,7 +90,7 @@ class RoundBroadcaster:
         return _Broadcast(data, layout, start_s, count * spacing_s)
 
     def _compute_slot_s(self, broadcast: _Broadcast, rank: int) -> float:
-        """Return its time after the broadcast's start. Slots beyond the round's room start again."""
+        """Return its time after the broadcast's start. Slots beyond the round's room divide the others."""
         parameters, radio = self._intake.parameters, self._intake.duty_cycle.radio
         airtimes = estimate_airtimes(
             radio, parameters.settings.vote_bit_count, parameters.settings.mask_bit_count
@@ -100,4 +100,6 @@ class RoundBroadcaster:
             timeline.MIN_SLOTS_LENGTH * parameters.round_period_s,
             (timeline.SLOTS_END - timeline.BROADCAST_START) * parameters.round_period_s - first_s,
         )
-        return first_s + rank * timeline.SLOT_FACTOR * airtimes.upload_s % room_s
+        slot_s = min(timeline.SLOT_FACTOR * airtimes.upload_s, room_s)
+        lap, index = divmod(rank, int(room_s / slot_s))
+        return first_s + (index + lap * GOLDEN_RATIO % 1) * slot_s

@@ -7,7 +7,7 @@ Gateways know the review's invitations in advance, so its first round needs no w
   needs for this. An invited sensor that abstains that early returns three periods before the deadline,
   since its labels follow its first report.
 - Vote: between 10% and 70% of the period, spread evenly over the district's invited sensors. If the
-  gateway broadcasts the round's version, the wakes end at 30%.
+  gateway broadcasts the round's version, the wakes end at 22%.
 - Poll: once per poll interval, evenly spread. During training, between 80% of a period and 6% of the next,
   away from the votes.
 - Release: the poll after the schedule's end. Each sensor has its own slot, 9 s apart at 20 kbit/s and a duty

@@ -4,11 +4,11 @@ import math
 
 from maskvote.training.plan_radio import VOTE_OCCUPANCY, RadioSettings
 
-# In round periods: voters fetch in the first interval, and the fragments follow. The votes end with the last.
-FETCH_WINDOW_START, FETCH_WINDOW_LENGTH, BROADCAST_START, SLOTS_END = 0.1, 0.2, 0.36, 0.84
+# In round periods: voters fetch in the first interval, and the fragments follow. The last is the slots' end.
+FETCH_WINDOW_START, FETCH_WINDOW_LENGTH, BROADCAST_START, SLOTS_END = 0.1, 0.12, 0.27, 0.75
 MIN_SLOTS_LENGTH = 0.2
 COMPUTATION_S = 12.0  # from the last fragment to the first slot; the C sensor needs up to 9 s
-SLOT_FACTOR = 3  # A slot has room for a timeout, and the repair of the lost block.
+SLOT_FACTOR = 5  # A slot has room for timeouts, and the repair of lost blocks (journal/broadcast-rounds.md).
 REDUNDANCY, SPARE_FRAGMENT_COUNT = 1.25, 2
 # The most that the fragments may take of the gateway's airtime, and of a sensor's hourly budget.
 MAX_DUTY_SHARE, MAX_BUDGET_SHARE = 0.75, 0.3
