@@ -142,6 +142,7 @@ def _create_gateway_state(
         ),
         radio_meter=SimpleNamespace(get_hourly_bytes=lambda sensor_index: 0),
         generation=0,
+        broadcast_windows=None,
         districts=SimpleNamespace(sensor_districts={}),
         is_serving=True,
         is_stale=False,
