@@ -60,6 +60,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [One rule decides when a round waits](one-wait-rule.md)
 - [The first schedule's wait](first-contact.md)
 - [A shared channel in front of real gateways](shared-channel.md)
+- [Outages with a duration, slow sensors, and a month of radio time](realistic-radio.md)
 - [The gateways' duty cycle](duty-cycle.md)
 - [Broadcast releases](broadcast.md)
 - [Where a broadcast's time goes](broadcast-timing.md)
