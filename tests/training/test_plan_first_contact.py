@@ -26,3 +26,10 @@ def test_the_first_contacts_leave_room_for_the_earlier_sensors_polls():
         airtimes.first_contact_s / estimate.first_contact_s + airtimes.poll_s / estimate.poll_interval_s
     )
     assert 25_000 * sensor_share <= 0.18  # Unslotted random access collapses above this.
+
+
+def test_the_estimated_duration_includes_the_wait_for_labels():
+    estimate = create_planner([5000], **UNLICENSED).estimate_cost(Schedule(build_phases(4), 3600, 10))
+    assert estimate.duration_s == pytest.approx(
+        estimate.first_contact_s + 600 + (2 + 4) * 3600 + estimate.rollout_s
+    )

@@ -31,11 +31,11 @@ import numpy as np
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.rollout import RolloutSlots
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.protocol.cohorts import BACKOFF_FACTOR, FIRST_VOTE_PERIODS, UNLIMITED_RADIO
+from maskvote.protocol.cohorts import BACKOFF_FACTOR, UNLIMITED_RADIO
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import Participation
 from maskvote.protocol.votes import VoteStatus
-from maskvote.training.plan import USED_VOTE_SHARE
+from maskvote.training.plan import FIRST_VOTE_PERIODS, USED_VOTE_SHARE
 from maskvote.training.plan_radio import compute_spacings, estimate_airtimes
 from maskvote.training.plan_round_broadcast import (
     FETCH_WINDOW_LENGTH,

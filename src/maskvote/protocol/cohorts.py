@@ -20,11 +20,6 @@ BACKOFF_FACTOR = 0.125
 UNLIMITED_RADIO = RadioSettings(bits_per_second=1e15)
 # The rest of the open round, and the wake window of the next one.
 INVITED_SLEEP_PERIODS = 2
-# A sensor's first fetch carries its report, and its labels can only follow that. Round 1 leaves this time for
-# the last sensors' retries and labels, if the first contacts take at least the second time.
-LABEL_WAIT_S, MIN_LABEL_WAIT_CONTACT_S = 600, 1800
-# Its voters then have this many periods, so that missed wakes raise the attackers' share by under a tenth.
-FIRST_VOTE_PERIODS = 3
 
 
 def create_planner(
@@ -50,12 +45,6 @@ def create_planner(
         release_s,
         not settings.is_self_trained,
     )
-
-
-def choose_label_wait_s(planner: Planner, period_s: float) -> float:
-    """Return the time by which round 1 is extended, in addition to the first contacts."""
-    is_long = planner.first_contact_s >= MIN_LABEL_WAIT_CONTACT_S
-    return LABEL_WAIT_S + (FIRST_VOTE_PERIODS - 1) * period_s if is_long else 0.0
 
 
 def get_schedule(parameters: ClusterParameters, fleet: Fleet) -> Schedule:

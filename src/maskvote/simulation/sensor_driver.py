@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud.rounds.coordinator import get_early_pass_lead_s
-from maskvote.protocol.cohorts import FIRST_VOTE_PERIODS
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 from maskvote.protocol.votes import append_statistic
 from maskvote.release.threshold import is_statistic_requested
@@ -31,6 +30,7 @@ from maskvote.simulation.schedules import ROLLOUT_SHARE, ScheduleRun, find_last_
 from maskvote.simulation.sensors import messages
 from maskvote.simulation.sensors.pool import SensorPool, Worker
 from maskvote.training.cohort import MAX_SLEEP_FACTOR
+from maskvote.training.plan import FIRST_VOTE_PERIODS
 from maskvote.training.vote import encode_votes
 
 # The rollout is abandoned once no further sensor has got the release for this long.

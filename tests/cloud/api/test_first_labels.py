@@ -8,9 +8,9 @@ import pytest
 from maskvote.cloud.api import writes
 from maskvote.cloud.commands.apply import PreparedCommand, build_command_parts, build_command_record
 from maskvote.cloud.state import commands
-from maskvote.protocol import cohorts
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.deployment import ANCHOR, create_deployment, get_sensor_name
+from maskvote.training import plan
 from tests.cloud import cluster_harness
 from tests.simulation.deterministic.scenarios import commit_rounds
 
@@ -21,8 +21,8 @@ NAMES = [get_sensor_name(index) for index in range(SENSOR_COUNT)]
 @pytest.fixture
 def cluster(monkeypatch):
     """No sensor is switched on, and the fleet counts as a large one."""
-    monkeypatch.setattr(cohorts, "MIN_LABEL_WAIT_CONTACT_S", 0)
-    monkeypatch.setattr(cohorts, "LABEL_WAIT_S", LABEL_WAIT_S)
+    monkeypatch.setattr(plan, "MIN_LABEL_WAIT_CONTACT_S", 0)
+    monkeypatch.setattr(plan, "LABEL_WAIT_S", LABEL_WAIT_S)
     monkeypatch.setattr(cluster_harness, "create_deployment", create_deployment.__wrapped__)
     monkeypatch.setattr(
         cluster_harness.Cluster, "boot_machines", lambda self: [m.boot() for m in self.servers]

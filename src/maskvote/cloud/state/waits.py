@@ -19,7 +19,6 @@ from maskvote.protocol.backhaul_messages import RadioUse
 from maskvote.protocol.cohorts import (
     BACKOFF_FACTOR,
     INVITED_SLEEP_PERIODS,
-    choose_label_wait_s,
     compute_sleep_limit_s,
     get_schedule,
 )
@@ -177,7 +176,7 @@ def plan_first_round(
     planner: Planner, period_s: float, version_number: int = 0, sleep_s: float = 0.0
 ) -> OpenRound:
     """Return the round that lasts while the sensors are switched on. Any earlier sleep ends in `sleep_s`."""
-    label_wait_s = choose_label_wait_s(planner, period_s)
+    label_wait_s = planner.choose_label_wait_s(period_s)
     wait_s, is_long = math.floor(planner.first_contact_s) + label_wait_s, label_wait_s > 0
     return OpenRound(
         is_waking=is_long,
