@@ -74,6 +74,7 @@ FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "field": lambda scenario, _: _set_table(scenario, "signals", family="field"),
     "hydrophone": lambda scenario, _: _set_table(scenario, "signals", family="hydrophone"),
     "utility": lambda scenario, _: _set_table(scenario, "signals", family="utility"),
+    "persistent": lambda scenario, _: _set_table(scenario, "signals", family="persistent"),
     "leak_free": lambda scenario, value: _set_table(scenario, "signals", leak_free_share=float(value) / 100),
     "unlabelled": lambda scenario, value: _set_table(
         scenario, "signals", unlabelled_share=float(value) / 100

@@ -15,6 +15,7 @@ FAMILY_NAMES = (
     "field",
     "hydrophone",
     "utility",
+    "persistent",
 )
 
 
