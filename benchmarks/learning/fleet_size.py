@@ -94,9 +94,13 @@ def read_results(path):
     return {RunKey(**row["key"]): row for row in rows}
 
 
-def append_result(path, key, figures):
-    with path.open("a") as stream:
-        print(json.dumps({"key": key._asdict(), **figures}), file=stream)
+def add_missing_results(arguments, keys, measure):
+    """Append `measure(key)` to `arguments.results` for each of `keys` that the file lacks."""
+    results = read_results(arguments.results)
+    with ProcessPoolExecutor(arguments.jobs) as executor, arguments.results.open("a") as stream:
+        futures = {executor.submit(measure, key): key for key in keys if key not in results}
+        for future in as_completed(futures):
+            print(json.dumps({"key": futures[future]._asdict(), **future.result()}), file=stream, flush=True)
 
 
 def _format_cell(rows):
@@ -137,12 +141,7 @@ def run_benchmark():
     parser.add_argument("--recipes", nargs="+", choices=get_args(Recipe), default=get_args(Recipe))
     arguments = parser.parse_args()
     axes = (arguments.cases, arguments.families, arguments.sizes, arguments.recipes, arguments.seeds)
-    results = read_results(arguments.results)
-    keys = [key for key in itertools.starmap(RunKey, itertools.product(*axes)) if key not in results]
-    with ProcessPoolExecutor(arguments.jobs) as executor:
-        futures = {executor.submit(measure_run, key): key for key in keys}
-        for future in as_completed(futures):
-            append_result(arguments.results, futures[future], future.result())
+    add_missing_results(arguments, itertools.starmap(RunKey, itertools.product(*axes)), measure_run)
     print(format_table(read_results(arguments.results), arguments))
 
 

@@ -10,6 +10,7 @@ import inspect
 import pickle
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
@@ -20,6 +21,7 @@ from benchmarks.attacks.measure import CACHE_DIRECTORY
 from maskvote.atomic_files import write_file
 from maskvote.model.clips import LabelledClips, concatenate_clips
 from maskvote.model.features import extract_features
+from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation import fleet_data
 from maskvote.simulation.attacks import trigger, view
 from maskvote.simulation.attacks.trigger import generate_triggered_clips
@@ -69,18 +71,16 @@ def load_cached(source, name, compute):
     return pickle.loads(path.read_bytes())
 
 
-def record_clips(source, sensors, split):
-    """Return the clips of `sensors` with their true labels."""
-    recordings = (fleet_data.generate_waveforms(source, index, split) for index in sensors.tolist())
-    return concatenate_clips(
-        [
-            LabelledClips(extract_features(audio, source.sample_rate_hz), labels)
-            for audio, labels in recordings
-        ]
-    )
+def _record_site(source, split, sensor_index):
+    waveforms, labels = fleet_data.generate_waveforms(source, sensor_index, split)
+    return LabelledClips(extract_features(waveforms, source.sample_rate_hz), labels)
 
 
-def _generate_pool(source):
+def _generate_pool(source, worker_count):
+    def record_clips(sensors, split):
+        record_site = partial(_record_site, source, split)
+        return concatenate_clips(map_in_processes(record_site, sensors.tolist(), worker_count, 25))
+
     candidates = list_sensors(CANDIDATE_COUNT)
     true = np.array([fleet_data.draw_true_labels(source, index) for index in candidates.tolist()])
     reported = [
@@ -89,16 +89,16 @@ def _generate_pool(source):
     ]
     classes = [np.flatnonzero(true.any(axis=1) == has_leak) for has_leak in (False, True)]
     rows = np.sort(np.concatenate([rows[:SITES_PER_CLASS] for rows in classes]))
-    features = record_clips(source, candidates[rows], "train").features.astype(np.float16)
-    trusted = record_clips(source, np.unique(fleet_data._draw_trusted_sensors(source)), "trusted")
-    test = record_clips(source, list_test_sensors(), "test")
+    features = record_clips(candidates[rows], "train").features.astype(np.float16)
+    trusted = record_clips(np.unique(fleet_data._draw_trusted_sensors(source)), "trusted")
+    test = record_clips(list_test_sensors(), "test")
     features = features.reshape(len(rows), -1, *features.shape[1:])
     return source, candidates, true, np.array(reported), rows, features, trusted, test
 
 
-def load_pool(family, seed):
+def load_pool(family, seed, worker_count=1):
     source = FleetSource(family, seed, (DISTRICT_SIZE,) * DISTRICT_COUNT)
-    return SitePool(*load_cached(source, "pool", lambda: _generate_pool(source)))
+    return SitePool(*load_cached(source, "pool", lambda: _generate_pool(source, worker_count)))
 
 
 def load_triggered_clips(source, name):
