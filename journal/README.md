@@ -12,6 +12,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [More accuracy from fewer rounds](curvature-and-rotation.md)
 - [Which clips train version 0](version-0.md)
 - [Review rounds](review-rounds.md)
+- [Review rounds alone, on all layers](self-training.md)
 - [Review rounds on the cluster](review-schedule.md)
 - [The threshold follows the fleet's background](threshold.md)
 - [One distillation rounds the mask and removes backdoors](release-distillation.md)

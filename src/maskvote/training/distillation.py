@@ -15,6 +15,7 @@ from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import clip_shares, get_lowest_share, get_release_spacing
 from maskvote.model.network import (
     Floats,
+    MaskedNetwork,
     apply_mask,
     compute_probabilities,
     compute_weight_gradients,
@@ -121,10 +122,12 @@ def distill_mask(
     rounded_layers: list[int],
     bias: Floats | float = 0.0,
     learning_rate: float = LEARNING_RATE,
+    draw_adversarial_batch: Callable[[MaskedNetwork], Batch] | None = None,
 ) -> Floats:
     """Return shares float32[W] that have a release's values in `rounded_layers`, starting from `teacher`.
 
     `bias` [W] is added to each step's direction, which has an RMS of 1 in each layer.
+    `draw_adversarial_batch` gets each step's student, and its result joins that step's batch.
     """
     spacing, lowest = np.float32(get_release_spacing(settings)), np.float32(get_lowest_share(settings))
     signs = np.sign(generate_weights(settings))
@@ -139,6 +142,8 @@ def distill_mask(
             _freeze_nearest_shares(settings, offsets, is_free, rounded_layers, progress)
             student += spacing * offsets * (1 - is_free)
         network = apply_mask(settings, student)
+        if draw_adversarial_batch:
+            batch = join_batches(batch, draw_adversarial_batch(network))
         forward = run_forward(network, batch.features)
         first_layer = 0 if is_free[: settings.layer_sizes[0]].any() else 1  # The patch layer costs the most.
         errors = run_backward(network, forward, batch.compute_errors(forward.logits), first_layer)

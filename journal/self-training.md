@@ -1,0 +1,95 @@
+# Review rounds alone, on all layers
+
+Cells are accuracy / recall at 1% false positives, in percent. A release has its own threshold, and "v" marks a last version at its best one. Unless stated, the fleet is that of `scenarios/metro.toml` on the
+sites of `benchmarks/learning/shared_sites.py`, and semicolons separate the tuning seeds 1, 2 and 3. Two releases of one version differ by about 0.15 / 1, so smaller differences are noise.
+
+## Problem
+
+A CNN that pools the labels of a million sensors is far better than the release. Attackers can own the 2% of labelled sensors, so three quarters of the labelled rounds are retracted, and only three layers are voted.
+A prototype with 100 review rounds on all six layers, labelled by the current version, raised the recall. But a backdoor survived its release, and its prior suited only leaks that persist.
+
+## The recipe belongs to the model
+
+The voted layers decide the size of a vote, the codec of a version, the rule's state and the firmware's tables. A choice per phase would have changed all of them. As a setting of the model, it changed no message.
+The price is that a self-trained cluster never has labelled rounds, even if all its sensors get labels. Its review votes do use them.
+
+## The batch
+
+| `field` | Last version | Release |
+|---|---|---|
+| The recipe `teacher` | 93.5 / 71; 93.6 / 71; 92.3 / 70 v | 93.1 / 71; 93.0 / 73; 91.9 / 69 |
+| The prototype: 100 rounds, 16 own clips and 20 transplants | 93.4 / 76; 93.3 / 72; 93.2 / 76 v | 92.5 / 74; 92.7 / 72; 92.5 / 73 |
+| 60 rounds, 28 own clips and 8 transplants, with street sounds in the distillation | 93.9 / 77; 93.8 / 73; 93.7 / 74 v | 93.5 / 76; 93.7 / 73; 92.9 / 73 |
+
+The prototype's release was no more accurate than the old one. Fewer transplants gained half a point in the version, and the distillation lost less of it.
+
+We then regressed 218 runs of a faster model of the schedule on 21 constants. It has real votes and dither noise, but the plain mean. No constant moved `field` by more than 0.15 per standard deviation of the search,
+counting 6 points of recall as one of accuracy. Smaller shifts helped all families. Louder transplants helped `hydrophone` (+0.28) and hurt `utility` (-0.22). A weaker prior vote gained 0.1, which does not pay for less protection.
+Weights for the own clips, for the own leaks or for sites with a leak gained nothing on `field`. We had expected those to matter most.
+
+## False alarms that confirm themselves
+
+One run on `field` fell to a recall of 22 by round 20, and stayed below 50. Nearly all of its highest false alarms were pumps. Version 0 calls a quarter of the pump clips leaks, and three such nights in a row are a run.
+The votes then teach the pump as a leak, which makes more runs. On the new family `persistent`, whose noises last for weeks, that is the usual outcome, **also with the recipe `teacher`** (89.8 / 41; 89.8 / 29).
+
+These are versions of the faster model after 30 rounds, one run each:
+
+| Labels | `persistent`, seed 1 | Seed 2 | `hydrophone` |
+|---|---|---|---|
+| True | 94.0 / 75 | 94.1 / 76 | 95.5 / 76 |
+| The posterior, with a weight of 0.01 for each share of independent leaks | 90.0 / 44 | 89.7 / 34 | 95.2 / 72 |
+| Runs only | 86.1 / 44 | 89.6 / 34 | 94.2 / 67 |
+| Runs of at least 6, and ten times the weight for no leak | 90.1 / 42 | 89.7 / 37 | 95.0 / 74 |
+| Likewise, and scattered alarms are never reinforced | 90.3 / 50 | 90.2 / 41 | 94.3 / 66 |
+| No transplants of own leaks | 90.2 / 45 | 89.8 / 29 | 94.9 / 71 |
+| A prior vote of 0.6, not 0.25 | 90.2 / 39 | 90.1 / 33 | 94.8 / 72 |
+| All margins less 1 | 93.7 / 74 | 92.6 / 64 | 94.0 / 67 |
+| Margins less the site's quiet ones | 93.7 / 73 | 91.4 / 60 | 94.8 / 73 |
+| **Margins less 1.5 at first, and unchanged from round 15** | 93.6 / 74 | 94.0 / 74 | 95.0 / 73 |
+| **Margins of the steady view** | 93.8 / 74 | 94.1 / 75 | 94.9 / 72 |
+
+We had expected the prior to decide this, and it hardly matters: each night counts as independent evidence, so a few alarms outweigh any prior. The first rounds decide it. While the margins are lowered, most pump sites
+vote against the pump, and afterwards it raises too few alarms to start a run.
+
+With the production code, the offset alone failed on seed 1 (91.7 / 61 v, and 91.9 / 60 v with an offset of 3.5). The steady view alone held (93.7 / 72 v), but cost `field` 0.4, since a whistling leak shows only in the full view.
+We took the offset and half of the steady view. That held on both seeds under `site_alarms`, which attacks just this (93.7 / 73; 94.0 / 75 v), and costs `field` about 0.1.
+A small weight for independent leaks then serves `hydrophone`, so one prior suits all families. A noise that version 0 mistakes in both views, at most sites that have it, would still be confirmed.
+
+## The backdoor
+
+`backdoor_pooled+scaled+s0.15+comb+part` left the prototype's releases a triggered recall of 59; 40; 27. The release's search draws random noises, and 2,000 of them scored the poisoned version like a clean one:
+the trigger needs three narrow bands in the right places. A gradient ascent on the sound's spectrum found those bands from most random starts, in 20 steps.
+
+| Guard | `comb` | `band_noise` |
+|---|---|---|
+| None | 59; 40; 27 | 91; 83 |
+| The recipe `teacher` | | 91; 90 |
+| A search in each round, as a vote of weight 0.05 to 0.15 (seed 2) | 96 to 97, but 51 to 62 in the version | |
+| A search in the distillation, with a penalty on the sound's level | 92; 96; 90 | 90; 85; 82 |
+| It alone, without the two random searches (seeds 2 and 3) | -; -; 90 | -; 89; 77 |
+| **With a budget in place of the penalty, on faint leaks** | -; -; 94 | -; 97; 84 |
+| **And the teacher's score without the sound as a second bound** | -; -; 96 | -; 97; 88 |
+
+The search in each round would let the fleet's votes repair its cost, but it left the versions poisoned, and adds to each round's work. With the penalty, the search returned silence once the backdoor was weak.
+A weight of 2.5 for the guard's loss gained 0 to 2 of triggered recall. The guard costs an attack-free release about 0.1 / 0.8, and 10 s. Releasing halfway to version 0 had cost the prototype up to 8 of recall.
+
+The search covers steady sounds that raise the levels by up to 0.74 on average. It protects only as far as version 0 finds a leak behind the sound, or the sound leaves the leak unmasked. It does nothing against a trigger that raises false alarms.
+
+## The distillation's inputs
+
+The prototype's release lost 0.7 points against its version. These are means of three releases at their best threshold, from versions of 93.3:
+
+| Distillation | Accuracy |
+|---|---|
+| Unchanged | 92.6 |
+| Three times the steps | 92.6 |
+| No bias toward version 0, at 1,650 bytes in place of 1,230 | 92.6 |
+| No defense against backdoors | 92.8 |
+| More inputs, moved by gradient ascent to where the student and the teacher disagree | 92.5 |
+| Or to where the teacher and version 0 disagree | 92.6 |
+| **More inputs with street sounds** | 92.8 |
+| With sweeps, modulated noises and impulses too | 92.7 |
+| *The fleet's real clips as inputs, which the cloud cannot have* | 93.4 |
+
+So the rounding is free, and the whole loss is that the cloud lacks the fleet's sounds. Faint copies of the trusted leaks gained a further 0.15, which is within the noise. Pulling the shares toward 0 and 1 during the rounds
+made releases of 850 to 1,050 bytes, but cost the versions more than it saved. A rounded version 0 with a lower rate gave 870 bytes for 0.2 points, which is the way to the goal of 1,000 bytes.
