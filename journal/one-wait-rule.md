@@ -25,6 +25,27 @@ It also covers one that the old rule lacked: a review that starts later adds lab
 
 Two short waits remain, since replanning would cost a whole sleep. A command that ends a waiting round keeps its remainder, and the round after a long pause waits for an eighth of it.
 
+## Measurements
+
+`python -m benchmarks.plan_changes` makes seven random changes during a schedule of 150 sensors, on the deterministic network. Means over seeds 6001 to 6008:
+
+| | Invited sensors that voted | Worst round of all | Invited per round | Simulated seconds |
+|---|---|---|---|---|
+| 0.5.0 | 96.6% | 65% | 24.5 | 173 |
+| **One rule** | 97.9% | 76% | 23.1 | 161 |
+
+I expected more waits from the simpler rule. It waited less in two runs and more in one, since falling rates make no sensor late.
+
+`python -m benchmarks.second_schedule --load-test` on real processes: 4,000 sensors without labels, 10% attackers, 20 rounds of 2,300 s, seed 6001, one run each.
+
+| Honest sensors that only poll | Hours from `retrain` to 99% | Attackers' share of the review rounds' votes | Worst of those rounds |
+|---|---|---|---|
+| None | 16.6 | 11.3% | 18.7% |
+| 1.5%, so the signal suffices | 16.7 | 11.3% | 18.9% |
+| 10%, so the longest sleep is awaited | 27.2 | 11.2% | 19.3% |
+
+Such a fleet waits twice, as it did in 0.5.0: its first round counts the local labels, finds none, and so moves the review forward. A self-trained model has no such round.
+
 ## The schedule as phases
 
 The planner took a boolean for the kind of round, and the log had a second plan for the review. `Schedule` and the part `cohort_plan` now have a list of phases, each with its kind and steps.
