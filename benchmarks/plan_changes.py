@@ -58,9 +58,10 @@ def measure_schedule(seed: int) -> str:
     run_rounds(cluster, 2 * ROUND_COUNT)
     rounds = cluster.list_rounds()[start_count:]
     shares = [int.from_bytes(record.counted).bit_count() / record.invited_count for record in rounds]
+    invited_count = sum(record.invited_count for record in rounds)
     return (
         f"seed {seed}: {sum(shares) / len(rounds):.1%} of the invited sensors voted, {min(shares):.0%} in "
-        f"the worst round; {sum(record.invited_count for record in rounds) / len(rounds):.1f} invited per round; "
+        f"the worst round; {invited_count / len(rounds):.1f} invited per round; "
         f"{cluster.scheduler.now_s - start_s:.0f} simulated seconds"
     )
 

@@ -55,13 +55,17 @@ def run_retrain_command(
     are_labels_confirmed: ConfirmLabelsOption = False,
 ) -> None:
     """Start a new training schedule from the latest release's version."""
+    from maskvote.cloud.api.upgrade import UpgradeStatus
     from maskvote.cloud.state.commands import Retrain
+    from maskvote.protocol.cluster_versions import FIRST_ROLLING_VERSION
 
     clips = None if trusted is None else _read_clips(session, trusted, is_addition=False)
     message = (
         "A new schedule has begun. Its first round waits for idle sensors, which sleep by the poll interval "
         "of their last wake, even if it has been shortened since. `maskvote status` shows the deadline."
     )
+    if session.client.get_view("upgrade", UpgradeStatus).cluster_version < FIRST_ROLLING_VERSION:
+        message = "A new schedule is planned, but no round closes until `maskvote upgrade finalize`."
     session.commit_command(Retrain(clips, are_labels_confirmed), message)
 
 

@@ -89,9 +89,9 @@ def build_command_change(
     has_pending_strata = (
         isinstance(request.command, commands.ImportLabels) and state.next_fleet.strata != state.fleet.strata
     )
-    # After the last round of a schedule no version would follow to adopt the change.
+    # After a schedule, and until `upgrade finalize`, no version would follow to adopt the change.
     if (next_fleet or next_parameters or has_pending_strata) and (
-        request.is_immediate or not state.version.is_training
+        request.is_immediate or not state.version.is_training or state.awaits_upgrade
     ):
         learning = state.learning
     # A partner may not hear of a revocation in time, and go on accepting the revoked gateway's votes.

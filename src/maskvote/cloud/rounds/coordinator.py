@@ -175,14 +175,20 @@ class Coordinator:
                 self._state, now_s, Change({"learning": learning}), evidence=evidence
             )
             self._host.record_event("round_abandoned", round_number=self._round_number)
-        elif not self._state.version.is_training and has_outdated_poll_interval(self._state):
-            # The plan changes only with a version, and an idle cluster publishes no other.
+        elif self._needs_version_after_upgrade():
             now_s = self._host.schedule_clock.get_time_s()
             change = build_version_change(self._state, now_s)
         if change is not None:
             self._stop_attempt()
             self._is_proposed = True
         return change
+
+    def _needs_version_after_upgrade(self) -> bool:
+        """The previous release may have left a change that only a version adopts, and no round will close."""
+        state = self._state
+        if not state.version.is_training:
+            return has_outdated_poll_interval(state)
+        return state.awaits_upgrade and self._has_pending_change() and not self._are_only_strata_pending()
 
     def _has_pending_change(self) -> bool:
         state = self._state

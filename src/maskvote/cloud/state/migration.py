@@ -119,7 +119,7 @@ _UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
     PLAN_PART: _convert_plan,
     PROGRESS_PART: lambda *_: CohortProgress(),
     "fleet": lambda parts, _: parts["fleet"],
-    "pair_keys": lambda *_: {},  # The leader fills it: pair_keys.start_key_migration.
+    "pair_keys": lambda *_: {},  # `upgrade finalize` fills it.
     "next_parameters": lambda parts, _: parts["parameters"],
     "open_round": _convert_open_round,
     "operations": lambda parts, _: parts["operations"],
