@@ -63,6 +63,9 @@ class PreviousCluster(RunningCluster):
         )
 
     def wait_for_release(self, number, sensors):
+        """The timeout covers the delivery. `download` first waits for the computation, without one."""
+        self.run("download", self.directory / "release.maskvote", "--version", number)
+
         def is_held():
             rows = self.run_json("sensors", "list")
             return {row["release"] for row in rows if row["sensor_id"] in sensors} == {number}

@@ -43,13 +43,14 @@ def create_app(first_argument: str = "") -> typer.Typer:
     if first_argument == "gateway":  # The other commands' modules would take 8 MB of a small machine.
         app.command("gateway")(nodes.run_gateway_command)
         return app
-    from maskvote.cli import export, load_test, operator_commands, predict, sensor, simulate, verify
+    from maskvote.cli import backtest, export, load_test, operator_commands, predict, sensor, simulate, verify
 
     commands: dict[str, Callable[..., None]] = {
         "simulate": simulate.run_simulate_command,
         "load-test": load_test.run_load_test_command,
         "verify": verify.run_verify_command,
         "predict": predict.run_predict_command,
+        "backtest": backtest.run_backtest_command,
         "export": export.run_export_command,
         "cloud": nodes.run_cloud_command,
         "gateway": nodes.run_gateway_command,
