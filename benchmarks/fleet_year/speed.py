@@ -25,7 +25,9 @@ def run_benchmark():
     planner = VisitPlanner(districts, points_m, Fraction(200), DEFAULT_GROUP_RADIUS_M)
     print(f"indexing the positions: {time.process_time() - start_s:.2f} CPU s")
     for night in NIGHTS:
-        bins, flags = (np.tile(values[night], COPY_COUNT) for values in (fleet.score_bins, fleet.is_uncertain))
+        bins, flags = (
+            np.tile(values[night], COPY_COUNT) for values in (fleet.score_bins, fleet.is_uncertain)
+        )
         sensors = np.flatnonzero(bins)
         numbers, releases = np.full(len(sensors), night), np.ones(len(sensors), np.uint32)
         table.write_cells(NightCells(sensors, numbers, bins[sensors], flags[sensors], releases))

@@ -78,6 +78,8 @@ def build_command_change(
         )
     if not operations.is_authorized(operator):
         raise InputError(f"the credential of operator {operator.name!r} is revoked")
+    if isinstance(request.command, commands.ImportLabels | commands.UpdateSensors):
+        fleet_commands.refuse_ambiguous_names(state, request.command.sensors)
     parts = prepared.build_parts(state) if prepared else build_command_parts(state, anchor, request.command)
     # A dispatcher's labels change only the strata, which can wait for the next version.
     is_dispatch = isinstance(request.command, commands.DispatchCommand)

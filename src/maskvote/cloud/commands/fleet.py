@@ -44,6 +44,20 @@ def find_sensors(state: ClusterState, names: Sequence[str]) -> NDArray[np.int64]
     return find_indexes(indexes, names, "sensor", len(state.sensor_names))
 
 
+def refuse_ambiguous_names(state: ClusterState, names: Sequence[str]) -> None:
+    """A file's IDs arrive normalized, so a row may mean another active sensor than the one that it names."""
+    indexes, variants = get_sensor_indexes(state), state.name_table.index.variants
+    for key in variants.keys() & map(str.casefold, names) if variants else ():
+        others = sorted(variants[key] - {indexes.get(key)})
+        if active := [
+            state.sensor_names[index] for index in others if not state.next_fleet.get_revoked()[index]
+        ]:
+            raise InputError(
+                f"sensor {key!r} could also be {active!a}, which an earlier release has enrolled too; "
+                "revoke that spelling with `maskvote sensors revoke`, or omit these rows"
+            )
+
+
 def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict[str, object]:
     fleet, known, added = state.next_fleet, get_sensor_indexes(state), set()
     added_count = len(command.sensors)
