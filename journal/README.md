@@ -77,6 +77,8 @@ Each file has one design decision: the problem, every option with its numbers, a
 ## Alarms, labels and dispatch
 
 - [Alarms in the cloud](alarms-in-the-cloud.md)
+- [Ranking sensors by their rise](rise-rule.md)
+- [A year of a fleet, scored by the leaks that crews find](fleet-year.md)
 - [The sensor's side of reports](sensor-reports.md)
 - [Moving and storing reports](report-store.md)
 - [Dating reports that are late, replayed or seen by one clock](report-dates.md)
