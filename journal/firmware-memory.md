@@ -66,6 +66,13 @@ The signal, the model IDs and [the seals](bugs/damaged-flash-metadata.md) togeth
 
 The header's 16 parts each have room for a datagram, since the format does not promise equal sizes. They share their memory with the release's decoder, which runs after them.
 
+## Broadcast rounds
+
+They took 1.1 kB of flash and 0.9 kB of RAM, since the windows already had the fragments' checks. A round is four wakes: the fetch, the listening, the decoding with the vote's computation, and the upload.
+A board of 0.5.0 keeps its receiver on until a wake returns, so one wake for the listening and the vote would have kept it on, unmetered, for the 300 million instructions of the vote.
+
+The capability's two bytes pushed the signal's section out of an early fetch, and a new sensor then checked for nothing until its second poll. Only the test under QEMU showed that. The reply limit now gives way.
+
 ## What the remaining features need
 
 | Feature | Flash, kB | Source |
@@ -73,7 +80,6 @@ The header's 16 parts each have room for a datagram, since the format does not p
 | X25519 | 0.7 | Measured; it shares the field arithmetic of Ed25519 |
 | HPKE's cipher: AES-128-GCM; ChaCha20-Poly1305 | 2.7; 2.1 | Measured |
 | Signed changes and root records | 3 | Estimated |
-| Broadcast rounds and slots | 4 | Estimated |
 | Joint pass | 3 | Estimated: a larger first layer in the whitening, version 0 and the signs. It also needs about 10 kB of RAM |
 | Band levels | 0.6 | Estimated |
 

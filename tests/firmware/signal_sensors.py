@@ -3,21 +3,17 @@
 import ctypes
 import math
 from collections import deque
-from unittest import mock
 
 from msgspec.structs import replace
 
 from tests.firmware.board import Status, create_network, get_small_settings, load_library
 from tests.firmware.layers import Layers
-from tests.sensor import signal_harness
 from tests.sensor.signal_harness import HOUR_S, SAMPLE_S, CarrierReceiver, SignalNetwork
 
 
 def create_idle_network(settings):
     """Its schedule has ended with a release, whose signal has ended too."""
-    with mock.patch.object(signal_harness, "SETTINGS", settings):
-        network = SignalNetwork()
-    network.enrollment = replace(network.enrollment, shared_clips=create_network().enrollment.shared_clips)
+    network = SignalNetwork(settings=settings)
     network.end_schedule()
     network.publish_release()
     network.clock.advance_time(13 * HOUR_S)
@@ -44,16 +40,21 @@ class PythonListener:
         return self._agent.host.counters["signal_pages_received"]
 
 
-class CListener(Layers):
-    """It follows the porting guide's main loop."""
+class ListeningBoard(Layers):
+    """It follows the porting guide's main loop. `settings` select the build."""
 
-    def __init__(self, position=0, drift_ppm=0.0, has_carrier_detection=True, **config_overrides):
-        network, self._rate = create_idle_network(get_small_settings()), 1 + 1e-6 * drift_ppm
-        library = load_library(get_small_settings())
-        super().__init__(network, network.idle_sensors[position], library=library, **config_overrides)
+    def __init__(
+        self, network, settings, sensor_index, drift_ppm=0.0, has_carrier_detection=True, **config_overrides
+    ):
+        network.enrollment = replace(
+            network.enrollment, shared_clips=create_network().enrollment.shared_clips
+        )
+        super().__init__(network, sensor_index, library=load_library(settings), **config_overrides)
+        self._rate = 1 + 1e-6 * drift_ppm
         self.receiver, self._frames = CarrierReceiver(network), deque()
         if not has_carrier_detection:
             self.board.detect_carrier = type(self.board.detect_carrier)()
+            self.board.suspend_receiver = type(self.board.suspend_receiver)()
         assert self.start("maskvote_start_sensor") is Status.OK
 
     def run_until(self, time_s):
@@ -68,11 +69,8 @@ class CListener(Layers):
     def get_release_number(self):
         return self.call("maskvote_get_release_number")
 
-    def count_news(self):
-        return sum(event[0] == "news_received" for event in self.events)
-
-    def count_pages(self):
-        return sum(event[0] == "page_received" for event in self.events)
+    def count_events(self, name):
+        return sum(event[0] == name for event in self.events)
 
     def _read_counter_ms(self):
         return math.floor(1000 * self._rate * (self.network.clock.time_s - self.counter_origin_s))
@@ -99,3 +97,15 @@ class CListener(Layers):
             return 0
         ctypes.memmove(buffer, data, len(data))
         return len(data)
+
+
+class CListener(ListeningBoard):
+    def __init__(self, position=0, **options):
+        network = create_idle_network(get_small_settings())
+        super().__init__(network, get_small_settings(), network.idle_sensors[position], **options)
+
+    def count_news(self):
+        return self.count_events("news_received")
+
+    def count_pages(self):
+        return self.count_events("page_received")

@@ -16,10 +16,12 @@ from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.clock_proofs import encode_clock_proof
 from maskvote.protocol.erasure_code import encode_fragments, select_layout
 from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.fragment_checks import compute_checks
 from maskvote.protocol.label_pages import Boundary, LabelPage
 from maskvote.protocol.releases import Release
 from maskvote.protocol.reports import Receipt, derive_report_key, encode_receipt
 from maskvote.protocol.review_messages import RoundKind, Teacher, encode_round_kind
+from maskvote.protocol.round_broadcasts import RoundAnnouncement, encode_round_announcement
 from maskvote.protocol.sensor_messages import FetchReply, Participation, Section
 from maskvote.protocol.updates import encode_key_set
 from maskvote.protocol.votes import Outcome
@@ -41,6 +43,7 @@ INPUT_COUNTS = {
     "wake": 600,
     "broadcast": 1500,
     "signal": 400,
+    "round": 200,
 }
 UNSIGNED_SECTIONS = {
     Section.RECEIPT: encode_receipt(Receipt(gap=200)),
@@ -97,6 +100,17 @@ def encode_broadcast(data, fragment_bytes):
     ]
     parts = [broadcasts.encode_announcement(broadcasts.Announcement(0, 9, 3, False))]
     parts += [broadcasts.encode_frame(frame, 0) for frame in frames]
+    return b"".join(bytes([len(part)]) + part for part in parts)
+
+
+def encode_round(data):
+    """Return an announcement, and the fragments of `data`."""
+    layout = select_layout(len(data), 200)
+    fragments = encode_fragments(data, layout)
+    checks = compute_checks(data, layout, b"key")
+    parts = [encode_round_announcement(RoundAnnouncement(5000, 900, 3000, checks))]
+    for index in range(2, 2 + layout.source_count):
+        parts.append(broadcasts.encode_frame(broadcasts.Fragment(b"name", index, fragments[index]), 0))
     return b"".join(bytes([len(part)]) + part for part in parts)
 
 
@@ -175,6 +189,7 @@ def create_examples():
         "signal": {
             encode_occasion(messages.encode_sections({Section.RELEASE: stored[Section.RELEASE]})): True
         },
+        "round": {encode_round(messages.encode_sections(stored)): True},
         "clock_proof": {
             encode_clock_proof(
                 messages.ClockReading(b"boot", 2**31), derive_report_key(get_secret(0)), nonce
@@ -199,3 +214,4 @@ def test_bad_input_is_safe_and_changes_no_stored_state(target, tmp_path):
     assert result.returncode == 0, result.stderr
     assert [word == "stored" for word in result.stdout.split()] == list(examples[target].values())
     assert ("release 2" in result.stderr) == (target in ("signed_section", "broadcast", "signal"))
+    assert ("version 2" in result.stderr) == (target in ("signed_section", "round"))

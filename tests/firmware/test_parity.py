@@ -66,6 +66,7 @@ class History:
             reply_timeout_s=rng.choice([None, None, 1.0]),
             attempts_per_gateway=rng.choice([2, 4]),
             max_burst_length=1,
+            reply_delay_s=0.05 * (seed % 5 == 4),
         )
         self.counter_restart_rate, self.label_cursor = rng.choice([0, 0.5, 1]), 0
         self.constant_lie = rng.choice([{}] * 6 + list(CONSTANT_LIES))

@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.protocol.broadcasts import Fragment, decode_frame
-from tests.firmware.board import Status
+from tests.firmware.board import Status, get_small_settings
 from tests.firmware.layers import ModelKind
-from tests.firmware.signal_sensors import CListener, PythonListener
+from tests.firmware.signal_sensors import CListener, ListeningBoard, PythonListener
 from tests.sensor import test_wake_signal as python_tests
-from tests.sensor.signal_harness import CHECK_INTERVAL_S, HOUR_S, OCCASION_S
+from tests.sensor.signal_harness import CHECK_INTERVAL_S, HOUR_S, OCCASION_S, SignalNetwork
 
 NEWS_S = 52 * HOUR_S - 60  # Both gateways' clocks are calibrated, and a check follows.
 TIME_TOLERANCE_S, STEP_S = 0.02, 10
@@ -134,6 +134,14 @@ def test_a_silent_check_writes_nothing_and_all_listening_is_in_the_ledger():
     assert sensor.start("maskvote_start_sensor") is Status.OK
     used_bytes = sum(sensor.call("probe_get_used_bytes", slot) for slot in range(2))
     assert used_bytes >= (sensor.receiver.sum_listening_s() - listening_s) * 20000 / 8 > 500
+
+
+def test_an_early_fetch_gets_the_signal_clock():
+    network = SignalNetwork(settings=get_small_settings())
+    network.end_schedule()
+    sensor = ListeningBoard(network, get_small_settings(), network.idle_sensors[0])
+    sensor.run_until(network.clock.time_s + 1.5 * CHECK_INTERVAL_S)
+    assert len(network.transmissions) == 2 and sensor.receiver.sample_times_s
 
 
 def test_a_late_check_moves_to_the_next_occasion():

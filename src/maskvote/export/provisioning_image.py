@@ -1,6 +1,7 @@
 """A C sensor's provisioning image (docs/reference/firmware.md). firmware/sensor/config.c reads it."""
 
 import hashlib
+import math
 import struct
 
 import msgspec
@@ -24,6 +25,7 @@ from maskvote.training.shared_sounds import select_shared_sounds
 
 IMAGE_PREFIX = b"MVIMAGE\1"
 CODES_PER_FEATURE_UNIT, FEATURE_ZERO_CODE = 512, 2**15
+_MAX_REPLY_DELAY_BYTES = 2**20  # above the C sensor's largest budget
 
 
 def compute_settings_hash(settings: TrainingSettings) -> bytes:
@@ -64,7 +66,7 @@ def build_image(config: SensorConfig, enrollment: Enrollment) -> bytes:
         _encode_radio_settings(config, enrollment.parameters.round_period_s),
         _encode_genesis(enrollment),
         _encode_trusted_clips(enrollment, config.sensor_index),
-        enrollment.genesis.model_id,  # It is empty for a cluster's first model, as in every image of 0.5.0.
+        _encode_optional_fields(config, enrollment.genesis.model_id),
     ]
     body = b"".join(parts)
     return IMAGE_PREFIX + _encode_field(body) + hashlib.sha256(IMAGE_PREFIX + body).digest()
@@ -93,6 +95,12 @@ def _encode_radio_settings(config: SensorConfig, round_period_s: float) -> bytes
     rates = round_period_s, config.bits_per_second, config.seconds_per_hour, config.reply_timeout_s or 0
     counts = config.max_datagram_bytes, config.max_duplicates, config.attempts_per_gateway
     return struct.pack(">4f", *rates) + encode_varints(*counts, round(1000 * config.broadcast_jitter_s))
+
+
+def _encode_optional_fields(config: SensorConfig, model_id: bytes) -> bytes:
+    """Trailing defaults are omitted, so that firmware of 0.5.0 accepts every image that it can follow."""
+    delay_bytes = min(math.ceil(config.reply_delay_s * config.bits_per_second / 8), _MAX_REPLY_DELAY_BYTES)
+    return encode_varint(delay_bytes) + model_id if delay_bytes or model_id else b""
 
 
 def _encode_genesis(enrollment: Enrollment) -> bytes:

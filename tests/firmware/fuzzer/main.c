@@ -157,7 +157,8 @@ int main(int argument_count, char **arguments)
         read_file(arguments[argument], &example);
         run_input(target, &sensor, &example);
         puts(is_flash_written ? "stored" : "not_stored");
-        fprintf(stderr, "release %u\n", (unsigned)sensor.models.release_number);
+        fprintf(stderr, "version %u, release %u\n", (unsigned)sensor.models.version.number,
+                (unsigned)sensor.models.release_number);
         valid_flash = flash;
         restore_state(&sensor, &initial_sensor);
         for (long count = atol(arguments[3]) / (argument_count - 6); count > 0; count--) {

@@ -2,11 +2,12 @@
 #include <assert.h>
 
 #include "clock_query.h"
+#include "fetching.h"
 #include "fuzzer.h"
 #include "labels.h"
 #include "signal_check.h"
 
-#define CERTIFIED_RELEASE_NUMBER 2 /* as in test_fuzzing.py */
+#define CERTIFIED_NUMBER 2 /* of the version and the release in test_fuzzing.py */
 #define CHALLENGE MASKVOTE_TEXT("12345678\4\0\0")
 
 /* Return the size of the reply that a gateway with the session's keys sends, or 0 if it exceeds `capacity_bytes`. */
@@ -241,7 +242,37 @@ static bool fuzz_signal(maskvote_sensor *sensor, maskvote_span input)
         maskvote_run_check(sensor, &plan);
         assert(sensor->signal.sources[0].used_ms <= maskvote_compute_allowance_ms(&sensor->config));
     }
-    assert(sensor->models.release_number == held_release || sensor->models.release_number == CERTIFIED_RELEASE_NUMBER);
+    assert(sensor->models.release_number == held_release || sensor->models.release_number == CERTIFIED_NUMBER);
+    sensor->board = sensor->storage.board = original_board;
+    return true;
+}
+
+/* A round's announcement and then frames, each after a byte with its size. It stores the ledger and the clocks. */
+static bool fuzz_round(maskvote_sensor *sensor, maskvote_span input)
+{
+    const uint32_t held_version = sensor->models.version.number, held_release = sensor->models.release_number;
+    const maskvote_board *original_board = sensor->board;
+    maskvote_board board = *original_board;
+    maskvote_fetch_reply reply = {.sleep_s = 60};
+    board.read_counter_ms = read_broadcast_time;
+    board.receive_broadcast = receive_fuzzed_frame;
+    broadcast_time_ms = 0;
+    assert(maskvote_start_sensor(sensor, &board, image.data, image.size_bytes) == MASKVOTE_OK);
+    sensor->config.gateways[0].broadcast_host = "group";
+    broadcast_frames = MASKVOTE_READER(input);
+    reply.sections[MASKVOTE_SECTION_ROUND_BROADCAST] =
+        maskvote_read_span(&broadcast_frames, maskvote_read_integer(&broadcast_frames, 1));
+    maskvote_plan_round(&sensor->round, &sensor->timing, 0, &reply, 0);
+    if (sensor->round.stage == MASKVOTE_ROUND_ANNOUNCED) {
+        maskvote_broadcast_workspace *workspace = &sensor->workspace.broadcast;
+        broadcast_time_ms = (uint64_t)MASKVOTE_MAX(sensor->round.start_ms, 0);
+        maskvote_listen_to_round(&sensor->round, &sensor->listener, &sensor->budget, workspace);
+        if (maskvote_decode_round(&sensor->listener, workspace, reply.sections))
+            maskvote_apply_models(sensor, 0, reply.sections, &workspace->stage.update);
+    }
+    assert(sensor->models.version.number == held_version || sensor->models.version.number == CERTIFIED_NUMBER);
+    assert(sensor->models.release_number == held_release);
+    assert(maskvote_get_used_bytes(&sensor->budget, 0) <= sensor->budget.capacity_bytes * 5 / 8 + 1);
     sensor->board = sensor->storage.board = original_board;
     return true;
 }
@@ -254,6 +285,7 @@ const fuzz_target fuzz_targets[] = {
     {"signed_section", fuzz_signed_section},
     {"receipt", fuzz_receipt},
     {"clock_proof", fuzz_clock_proof},
+    {"round", fuzz_round},
     {"signal", fuzz_signal},
     {"wake", fuzz_wake},
     {NULL, NULL},

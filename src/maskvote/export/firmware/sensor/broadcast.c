@@ -62,16 +62,15 @@ void maskvote_load_listener(maskvote_listener *listener, maskvote_models *models
         listener->fallback_slot = MASKVOTE_NO_FALLBACK;
 }
 
-static bool can_listen(const maskvote_listener *listener, uint32_t slot)
+bool maskvote_can_listen(const maskvote_models *models, uint32_t slot)
 {
-    const maskvote_models *models = listener->models;
     return models->storage->board->receive_broadcast && models->config->gateways[slot].broadcast_host[0];
 }
 
 bool maskvote_prefers_broadcast(maskvote_listener *listener, uint32_t slot)
 {
     if (listener->fallback_slot != slot)
-        return listener->fallback_slot == MASKVOTE_NO_FALLBACK && can_listen(listener, slot);
+        return listener->fallback_slot == MASKVOTE_NO_FALLBACK && maskvote_can_listen(listener->models, slot);
     listener->window_count = 0;
     set_fallback(listener, MASKVOTE_NO_FALLBACK);
     return false;
@@ -84,7 +83,7 @@ void maskvote_plan_windows(maskvote_listener *listener, uint32_t slot, const mas
     maskvote_announcement announcement;
     if (listener->fallback_slot != MASKVOTE_NO_FALLBACK && !reply->sections[MASKVOTE_SECTION_RELEASE].data)
         return;
-    if (!can_listen(listener, slot) ||
+    if (!maskvote_can_listen(listener->models, slot) ||
         !maskvote_parse_announcement(reply->sections[MASKVOTE_SECTION_BROADCAST], &announcement))
         announcement = (maskvote_announcement){0};
     set_fallback(listener, announcement.replaces_download && was_asked ? slot : MASKVOTE_NO_FALLBACK);
@@ -152,21 +151,20 @@ static void select_window_object(maskvote_listener *listener, maskvote_broadcast
     maskvote_select_object(listener, workspace, &content, MASKVOTE_WINDOW_ORIGIN);
 }
 
-/* Return whether any fragment has passed the announcement's checks. */
-static bool receive_fragments(const maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
-                              maskvote_reception *reception)
+bool maskvote_receive_fragments(maskvote_broadcast_workspace *workspace, maskvote_reception *reception,
+                                const uint8_t *checks, uint32_t duration_ms)
 {
     const maskvote_broadcast_object *content = &workspace->content;
     bool has_checked_fragment = false;
     maskvote_fragment fragment;
     maskvote_span frame;
-    maskvote_start_listening(reception, workspace->duration_ms);
+    maskvote_start_listening(reception, duration_ms);
     while (workspace->fragments.missing_count && maskvote_receive_frame(reception, &frame)) {
         if (!maskvote_parse_fragment(frame, &fragment))
             continue;
         const bool is_checked =
             !content->kind && fragment.data.size_bytes == content->layout.fragment_size_bytes &&
-            maskvote_is_fragment_valid(&content->layout, listener->checks, fragment.index, fragment.data);
+            maskvote_is_fragment_valid(&content->layout, checks, fragment.index, fragment.data);
         if (is_checked || (content->kind && fragment.object_id == content->object_id))
             maskvote_add_fragment(&workspace->fragments, fragment.index, fragment.data);
         has_checked_fragment |= is_checked;
@@ -252,7 +250,7 @@ maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote
     bool has_checked_fragment = false;
     listener->awaits_fragments = false;
     if (is_receiving && listener->has_fragments) {
-        has_checked_fragment = receive_fragments(listener, workspace, &reception);
+        has_checked_fragment = maskvote_receive_fragments(workspace, &reception, listener->checks, workspace->duration_ms);
         result.has_new_release = !workspace->fragments.missing_count && maskvote_apply_object(listener, workspace);
     } else if (!is_receiving && listener->window_count) {
         start_window(listener, workspace, &reception);

@@ -7,13 +7,13 @@
 #include "signal_frames.h"
 #include "updates.h"
 
-/* Holds a key set and a release, with the code's padding and a byte per fragment. */
-#define MASKVOTE_FRAGMENT_BUFFER_BYTES (MASKVOTE_MAX_REPLY_BYTES + MASKVOTE_MAX_REPLY_BYTES / 16)
+/* Holds a key set, a version and a teacher, with the code's padding and a byte per fragment. */
+#define MASKVOTE_FRAGMENT_BUFFER_BYTES (2 * MASKVOTE_MAX_REPLY_BYTES)
 #define MASKVOTE_MAX_CHECKED_FRAGMENT_COUNT 64u
 #define MASKVOTE_NO_FALLBACK 0xFFu
 
 /* Fragments of different origins are never joined, since anyone can forge a window's, and a gateway its own. */
-enum { MASKVOTE_WINDOW_ORIGIN, MASKVOTE_SIGNAL_ORIGIN /* plus the gateway's slot */ };
+enum { MASKVOTE_WINDOW_ORIGIN, MASKVOTE_ROUND_ORIGIN, MASKVOTE_SIGNAL_ORIGIN /* plus the gateway's slot */ };
 
 typedef struct {
     uint32_t origin;
@@ -65,13 +65,19 @@ uint64_t maskvote_get_window_ms(const maskvote_listener *listener);
 maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
                                            uint32_t limit_ms);
 
-/* The wake-up signal shares the rest. Return the listening time for three receptions of a release. */
+/* The wake-up signal and the rounds share the rest. */
+bool maskvote_can_listen(const maskvote_models *models, uint32_t slot);
+/* Return the listening time for three receptions of a release. */
 uint32_t maskvote_compute_allowance_ms(const maskvote_config *config);
 /* Return whether `content` is a newer release that fits the workspace. */
 bool maskvote_can_use_object(const maskvote_listener *listener, const maskvote_broadcast_object *content);
 /* Prepare workspace->fragments for `content`. They stay if they are of that object and `origin`. */
 void maskvote_select_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
                             const maskvote_broadcast_object *content, uint32_t origin);
+/* Listen until the selected object is complete. If that has only a layout, take only fragments that pass `checks`, and
+ * return whether any has. */
+bool maskvote_receive_fragments(maskvote_broadcast_workspace *workspace, maskvote_reception *reception,
+                                const uint8_t *checks, uint32_t duration_ms);
 /* Return whether the complete fragments are a certified release, which is then stored. Anything else changes nothing. */
 bool maskvote_apply_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace);
 /* Call when the release has arrived outside the windows. */

@@ -25,6 +25,25 @@ maskvote_reader maskvote_open_frame(maskvote_span data, uint8_t code)
     return reader;
 }
 
+/* Read a layout, and then the key and the values of its checks. */
+static bool read_checks(maskvote_reader *reader, maskvote_layout *layout, maskvote_span *checks)
+{
+    if (!maskvote_read_layout(reader, layout))
+        return false;
+    *checks = maskvote_read_span(
+        reader, MASKVOTE_CHECK_KEY_BYTES + MASKVOTE_CHECK_BYTES * layout->block_count * layout->source_count);
+    return !reader->has_failed;
+}
+
+bool maskvote_parse_round_announcement(maskvote_span data, maskvote_round_announcement *announcement)
+{
+    maskvote_reader reader = MASKVOTE_READER(data);
+    announcement->lead_ms = read_duration_ms(&reader, 24);
+    announcement->duration_ms = read_duration_ms(&reader, 14);
+    announcement->slot_ms = read_duration_ms(&reader, 17);
+    return read_checks(&reader, &announcement->layout, &announcement->checks);
+}
+
 bool maskvote_parse_announcement(maskvote_span data, maskvote_announcement *announcement)
 {
     maskvote_reader reader = MASKVOTE_READER(data);
@@ -34,13 +53,9 @@ bool maskvote_parse_announcement(maskvote_span data, maskvote_announcement *anno
     announcement->window_count = count_field / 2;
     announcement->replaces_download = count_field % 2;
     if (announcement->replaces_download && !maskvote_is_read_complete(&reader)) {
-        maskvote_layout *layout = &announcement->layout;
         announcement->listening_ms = 1000 * maskvote_read_bounded_varint(&reader, 16);
-        if (!maskvote_read_layout(&reader, layout))
+        if (!read_checks(&reader, &announcement->layout, &announcement->checks))
             return false;
-        const size_t size_bytes =
-            MASKVOTE_CHECK_KEY_BYTES + MASKVOTE_CHECK_BYTES * layout->block_count * layout->source_count;
-        announcement->checks = MASKVOTE_SPAN(maskvote_read_bytes(&reader, size_bytes), size_bytes);
     }
     return !reader.has_failed && announcement->interval_s && announcement->interval_s <= MAX_INTERVAL_S &&
            announcement->window_count && announcement->window_count <= MASKVOTE_WINDOW_COUNT;

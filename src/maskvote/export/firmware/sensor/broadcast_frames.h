@@ -14,6 +14,13 @@ typedef struct {
     maskvote_span checks; /* the key and the values; empty if there are none */
 } maskvote_announcement;
 
+/* The fragments start `lead_ms` before the reply's next fetch, and the vote slot is `slot_ms` after that. */
+typedef struct {
+    uint32_t lead_ms, duration_ms, slot_ms;
+    maskvote_layout layout;
+    maskvote_span checks;
+} maskvote_round_announcement;
+
 /* It has no padding, so memcmp compares it. */
 typedef struct {
     uint32_t object_id, kind, number;
@@ -38,6 +45,7 @@ bool maskvote_read_layout(maskvote_reader *reader, maskvote_layout *layout);
 
 /* Each returns false if `data` is something else. */
 bool maskvote_parse_announcement(maskvote_span data, maskvote_announcement *announcement);
+bool maskvote_parse_round_announcement(maskvote_span data, maskvote_round_announcement *announcement);
 bool maskvote_parse_beacon(maskvote_span data, maskvote_beacon *beacon);
 bool maskvote_parse_fragment(maskvote_span data, maskvote_fragment *fragment);
 

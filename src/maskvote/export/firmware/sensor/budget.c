@@ -6,7 +6,6 @@
 #define MAX_CAPACITY_BYTES 0x1p19f /* It bounds the size of the ledger's record. */
 #define DOWNTIME_SHARE 0.2f        /* of the budget, from which on missed time matters */
 #define PROBE_SHARE 0.6f           /* at which unanswered requests then level out */
-#define MAX_LISTENING_FIFTHS 2     /* Broadcasts fill the ledger only this far, so a fetch can still start. */
 /* The pacer is a leaky bucket. */
 #define PACING_WINDOW_S 3900.0f
 #define SUSTAINED_SHARE 0.8f /* of the budget; the rest is for bursts and reservations */
@@ -105,7 +104,8 @@ maskvote_reservation maskvote_reserve_exchange(maskvote_budget *budget, const ma
 {
     const maskvote_reservation refusal = {0, 0, 0};
     const uint32_t slot = client->session->gateway->slot;
-    const uint32_t request_cost = budget->copy_count * LISTENING_BYTES + maskvote_get_cost_bytes(budget, request_bytes);
+    const uint32_t request_cost = budget->copy_count * LISTENING_BYTES + budget->timing->models->config->reply_delay_bytes +
+                                  maskvote_get_cost_bytes(budget, request_bytes);
     /* A gateway answers a protected request once, but sends an unprotected error for each copy. */
     const uint32_t error_cost = budget->copy_count * maskvote_get_cost_bytes(budget, MASKVOTE_MAX_SHORT_REPLY_BYTES);
     const uint32_t share_bytes = maskvote_get_cost_bytes(budget, maskvote_get_reply_limit_bytes(client));
@@ -153,9 +153,10 @@ static float get_bytes_per_ms(const maskvote_budget *budget)
 }
 
 maskvote_reservation maskvote_reserve_listening(maskvote_budget *budget, uint32_t slot, uint32_t duration_ms,
-                                                uint32_t *limit_ms)
+                                                float max_share, uint32_t *limit_ms)
 {
-    const uint32_t limit_bytes = budget->capacity_bytes * MAX_LISTENING_FIFTHS / 5, used_bytes = sum_used_bytes(budget);
+    const uint32_t limit_bytes = (uint32_t)(max_share * (float)budget->capacity_bytes);
+    const uint32_t used_bytes = sum_used_bytes(budget);
     const float room_bytes = (float)(limit_bytes - MASKVOTE_MIN(used_bytes, limit_bytes));
     const float size_bytes = (float)duration_ms * get_bytes_per_ms(budget);
     maskvote_reservation reservation = reserve_airtime(budget, slot, (uint32_t)MASKVOTE_MIN(size_bytes, room_bytes));

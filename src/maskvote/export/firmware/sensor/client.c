@@ -117,7 +117,8 @@ static void write_fetch(maskvote_client *client, maskvote_writer *writer)
                          maskvote_get_request_size(&request) + option_bytes > get_payload_limit_bytes(client->session);
     maskvote_write_integer(writer, MASKVOTE_COAP_POST, 1);
     if (client->is_opening) { /* It has only what is sent once per session. Later requests also omit the ID context. */
-        client->extended_request = (maskvote_fetch_request){.flags = MASKVOTE_FLAG_QUERY | SESSION_FLAGS};
+        client->extended_request = (maskvote_fetch_request){.flags = MASKVOTE_FLAG_QUERY | SESSION_FLAGS,
+                                                            .capabilities = client->request.capabilities};
         attach_reply_limit(client);
         request = client->extended_request;
     } else if (download->size_bytes) {

@@ -114,6 +114,7 @@ maskvote_status maskvote_parse_image(maskvote_config *config, maskvote_span imag
     for (int is_leak = 0; is_leak < 2; is_leak++)
         config->substitute_clips[is_leak] = read_optional_field(&reader, MASKVOTE_CLIP_CODE_SIZE_BYTES);
     config->shared_sounds = read_optional_field(&reader, MASKVOTE_SOUNDS_SIZE_BYTES);
+    config->reply_delay_bytes = reader.rest.size_bytes ? maskvote_read_varint(&reader) : 0;
     config->model_id = maskvote_read_span(&reader, reader.rest.size_bytes ? MASKVOTE_MODEL_ID_SIZE_BYTES : 0);
     return maskvote_is_read_complete(&reader) ? MASKVOTE_OK : MASKVOTE_INVALID_IMAGE;
 }

@@ -32,6 +32,7 @@ typedef struct {
     float round_period_s, bits_per_second, seconds_per_hour;
     float reply_timeout_s; /* 0 for the default */
     uint32_t max_datagram_bytes, max_duplicates, attempts_per_gateway, broadcast_jitter_ms;
+    uint32_t reply_delay_bytes; /* the listening before each reply */
     maskvote_span substitute_clips[2]; /* by is_leak; empty if the trusted clips lack that label */
     maskvote_span shared_sounds;
 } maskvote_config;

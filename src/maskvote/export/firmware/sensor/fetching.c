@@ -84,6 +84,7 @@ static maskvote_fetch_request build_request(maskvote_sensor *sensor, uint32_t sl
         .unlogged_round = sensor->votes.unlogged_count ? sensor->votes.unlogged_rounds[0] : 0,
         .held_release = sensor->models.release_number,
         .label_cursor = sensor->journal.header.labels.cursor,
+        .capabilities = maskvote_can_listen(&sensor->models, slot) ? MASKVOTE_CAPABILITY_BROADCAST_ROUNDS : 0,
     };
     request.sections[MASKVOTE_REQUEST_REVIEW_INPUTS] =
         maskvote_encode_review_inputs(&sensor->models, !maskvote_has_enough_clips(&sensor->clips, true), inputs);
@@ -98,25 +99,32 @@ static uint32_t get_spare_bytes(const maskvote_budget *budget)
     return MASKVOTE_MIN(vote_cost, budget->capacity_bytes / 4);
 }
 
-/* Return false if the reply is refused. */
-static bool apply_updates(maskvote_sensor *sensor, uint32_t slot, const maskvote_fetch_request *request)
+bool maskvote_apply_models(maskvote_sensor *sensor, uint32_t slot, const maskvote_span *sections,
+                           maskvote_update_workspace *workspace)
 {
-    const maskvote_span *sections = sensor->workspace.radio.client.reply.sections;
     maskvote_models *models = &sensor->models;
-    maskvote_confirm_unanswered(&sensor->unanswered);
-    maskvote_confirm_device_status(&sensor->device, &sensor->timing);
-    maskvote_update_result result = maskvote_apply_model_sections(models, sections, &sensor->workspace.radio.update);
+    const uint32_t base_number = models->base_number, release_number = models->release_number;
+    maskvote_update_result result = maskvote_apply_model_sections(models, sections, workspace);
     if (result == MASKVOTE_UPDATE_ACCEPTED)
-        result = maskvote_apply_review_sections(models, sections, &sensor->workspace.radio.update);
+        result = maskvote_apply_review_sections(models, sections, workspace);
     if (result != MASKVOTE_UPDATE_ACCEPTED) {
         maskvote_record_event(sensor->board, "update_rejected", sensor->config.gateways[slot].index, result);
         maskvote_record_failure(sensor, slot);
     }
-    if (models->base_number > request->held_version || models->release_number > request->held_release) {
+    if (models->base_number > base_number || models->release_number > release_number) {
         maskvote_discard_downloads(&sensor->storage); /* The other gateway's is coded against the earlier models. */
         maskvote_save_contacts(sensor);
     }
     return result == MASKVOTE_UPDATE_ACCEPTED;
+}
+
+/* Return false if the reply is refused. */
+static bool apply_updates(maskvote_sensor *sensor, uint32_t slot)
+{
+    maskvote_confirm_unanswered(&sensor->unanswered);
+    maskvote_confirm_device_status(&sensor->device, &sensor->timing);
+    return maskvote_apply_models(sensor, slot, sensor->workspace.radio.client.reply.sections,
+                                 &sensor->workspace.radio.update);
 }
 
 /* A forged usage fills only this gateway's share. */
@@ -172,6 +180,8 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
     const maskvote_client *client = &sensor->workspace.radio.client;
     const int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
     attempt_plan plan = plan_attempts(sensor);
+    sensor->round.stage = MASKVOTE_ROUND_ABSENT;
+    sensor->fetch_ms = wake_ms;
     /* Only the last wake's probes are paid for, or a run's would add up, and delay the next start. */
     sensor->budget.ledger.header.probe_time_ms = 0;
     send_urgent_reports(sensor, plan.slot);
@@ -198,7 +208,7 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
             plan.turn_count *= can_divert(sensor, *slot);
             continue;
         }
-        if (result != MASKVOTE_LINK_DONE || !apply_updates(sensor, *slot, &request)) {
+        if (result != MASKVOTE_LINK_DONE || !apply_updates(sensor, *slot)) {
             maskvote_record_event(sensor->board, "fetch_failed", sensor->config.gateways[*slot].index,
                                   client->error_code);
             maskvote_keep_receipt(&receipts, *slot, client->has_refusal_sections ? client->reply.sections : NULL);
@@ -224,6 +234,7 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
         maskvote_plan_windows(&sensor->listener, *slot, reply, (uint64_t)sensor->header_counter_ms,
                               request.flags & MASKVOTE_FLAG_BROADCAST);
         maskvote_apply_signal_sections(&sensor->signal, *slot, reply, sensor->header_counter_ms);
+        maskvote_plan_round(&sensor->round, &sensor->timing, *slot, reply, sensor->header_counter_ms);
         return MASKVOTE_LINK_DONE;
     }
     finish_failed_fetch(sensor, &receipts, wake_ms, failure == MASKVOTE_LINK_UNREACHABLE);

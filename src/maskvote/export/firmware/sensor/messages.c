@@ -28,10 +28,14 @@ void maskvote_write_fetch_request(maskvote_writer *writer, const maskvote_fetch_
     const uint32_t integers[] = {request->held_version,   request->acknowledged_round, request->key_generation,
                                  request->unlogged_round, request->held_release,       request->label_cursor};
     uint32_t flags = request->flags;
+    maskvote_span sections[MASKVOTE_REQUEST_KIND_COUNT];
+    memcpy(sections, request->sections, sizeof sections);
+    if (flags & MASKVOTE_FLAG_SPECIFICATION && request->capabilities)
+        sections[MASKVOTE_REQUEST_CAPABILITIES] = MASKVOTE_SPAN(&request->capabilities, 1);
     for (size_t index = 0; index < sizeof integer_flags; index++)
         flags |= integers[index] ? integer_flags[index] : 0u;
     for (size_t kind = 0; kind < MASKVOTE_REQUEST_KIND_COUNT; kind++)
-        flags |= request->sections[kind].data ? MASKVOTE_FLAG_SECTIONS : 0u;
+        flags |= sections[kind].data ? MASKVOTE_FLAG_SECTIONS : 0u;
     if (flags)
         maskvote_write_varint(writer, flags);
     for (size_t index = 0; index < sizeof integer_flags; index++) {
@@ -40,7 +44,7 @@ void maskvote_write_fetch_request(maskvote_writer *writer, const maskvote_fetch_
     }
     if (flags & MASKVOTE_FLAG_SPECIFICATION)
         maskvote_write_bytes(writer, MASKVOTE_SPAN(maskvote_specification_hash, SPECIFICATION_PREFIX_SIZE_BYTES));
-    write_sections(writer, request->sections);
+    write_sections(writer, sections);
 }
 
 size_t maskvote_get_request_size(const maskvote_fetch_request *request)

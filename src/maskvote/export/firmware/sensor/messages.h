@@ -24,6 +24,7 @@ enum {
     MASKVOTE_REQUEST_REVIEW_INPUTS = 2,
     MASKVOTE_REQUEST_REPLY_LIMIT = 3,
     MASKVOTE_REQUEST_DEVICE = 4,
+    MASKVOTE_REQUEST_CAPABILITIES = 5,
     MASKVOTE_REQUEST_SIGNAL = 6,
     MASKVOTE_REQUEST_UNANSWERED = 7,
     MASKVOTE_REQUEST_CLOCK_NONCE = 8,
@@ -47,8 +48,11 @@ enum {
     MASKVOTE_SECTION_OMITTED = 14,
     MASKVOTE_SECTION_BROADCAST = 15,
     MASKVOTE_SECTION_SLEEP_LIMIT = 19,
+    MASKVOTE_SECTION_ROUND_BROADCAST = 23,
     MASKVOTE_SECTION_KIND_COUNT
 };
+
+enum { MASKVOTE_CAPABILITY_BROADCAST_ROUNDS = 0x02 };
 
 typedef enum {
     MASKVOTE_PARTICIPATION_VOTE_NEEDED,
@@ -60,6 +64,7 @@ typedef enum {
 typedef struct {
     uint32_t flags; /* a sum of MASKVOTE_FLAG_*; the encoder adds those of the integers and sections */
     uint32_t held_version, acknowledged_round, key_generation, unlogged_round, held_release, label_cursor;
+    uint8_t capabilities; /* below 0x80; a section that is sent with MASKVOTE_FLAG_SPECIFICATION, unless it is 0 */
     maskvote_span sections[MASKVOTE_REQUEST_KIND_COUNT];
 } maskvote_fetch_request;
 

@@ -1,22 +1,22 @@
 #include "reception.h"
 
 #define DATAGRAM_OVERHEAD_BYTES 48u
-#define STARTUP_BYTES 38u
 
-static uint32_t compute_airtime_ms(const maskvote_config *config, size_t size_bytes)
+uint32_t maskvote_compute_airtime_ms(const maskvote_config *config, size_t size_bytes)
 {
     return (uint32_t)MASKVOTE_MIN(8000.0f * (float)size_bytes / config->bits_per_second + 1.0f, 1e6f);
 }
 
 uint32_t maskvote_compute_spacing_ms(const maskvote_config *config, size_t size_bytes)
 {
-    const uint32_t airtime_ms = compute_airtime_ms(config, size_bytes + DATAGRAM_OVERHEAD_BYTES);
+    const uint32_t airtime_ms = maskvote_compute_airtime_ms(config, size_bytes + DATAGRAM_OVERHEAD_BYTES);
     return MASKVOTE_MAX(airtime_ms, MASKVOTE_TICK_MS);
 }
 
 void maskvote_start_listening(maskvote_reception *reception, uint32_t duration_ms)
 {
-    const uint32_t charged_ms = reception->listening_ms + compute_airtime_ms(reception->config, STARTUP_BYTES);
+    const uint32_t charged_ms =
+        reception->listening_ms + maskvote_compute_airtime_ms(reception->config, MASKVOTE_RECEIVER_STARTUP_BYTES);
     reception->start_ms = reception->end_ms = reception->board->read_counter_ms(reception->board->context);
     if (duration_ms && charged_ms < reception->limit_ms) {
         reception->listening_ms = charged_ms;

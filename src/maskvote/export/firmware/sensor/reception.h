@@ -5,6 +5,7 @@
 #include "config.h"
 
 #define MASKVOTE_TICK_MS 8u /* rounded up */
+#define MASKVOTE_RECEIVER_STARTUP_BYTES 38u
 
 typedef struct {
     const maskvote_board *board;
@@ -16,6 +17,7 @@ typedef struct {
     uint64_t start_ms, end_ms; /* of the remaining listening, on the board's counter */
 } maskvote_reception;
 
+uint32_t maskvote_compute_airtime_ms(const maskvote_config *config, size_t size_bytes); /* rounded up */
 /* Return the time between the starts of consecutive frames of that size. */
 uint32_t maskvote_compute_spacing_ms(const maskvote_config *config, size_t size_bytes);
 

@@ -12,6 +12,7 @@ typedef enum {
     WAKE_VOTE_RECEIVED,
     WAKE_VOTE_SAVED,
     WAKE_NOT_INVITED,
+    WAKE_VERSION_ANNOUNCED,
     WAKE_VOTE_REFUSED,
     WAKE_UNREACHABLE, /* WAKE_VOTE_REFUSED plus a maskvote_link_result */
     WAKE_OVER_BUDGET
@@ -68,14 +69,14 @@ static void save_clocks(maskvote_sensor *sensor)
 }
 
 /* The pacing that one gateway causes delays the other's cross-check by at most a longest sleep. */
-static void pace_wake(maskvote_sensor *sensor, int64_t wake_ms)
+static void pace_wake(maskvote_sensor *sensor)
 {
     maskvote_wake_timing *timing = &sensor->timing;
     int64_t paced_ms = maskvote_compute_paced_wake_ms(&sensor->budget);
     const uint32_t cheapest = maskvote_get_used_bytes(&sensor->budget, 1) < maskvote_get_used_bytes(&sensor->budget, 0);
     const int64_t check_ms =
         maskvote_get_check_time_ms(sensor, cheapest) + maskvote_convert_to_ms(maskvote_get_max_sleep_s(timing));
-    if (sensor->config.gateway_count > 1 && check_ms > wake_ms)
+    if (sensor->config.gateway_count > 1 && check_ms > sensor->fetch_ms)
         paced_ms = MASKVOTE_MIN(paced_ms, MASKVOTE_MAX(check_ms, timing->next_wake_ms));
     if (timing->is_paced)
         timing->next_wake_ms = paced_ms;
@@ -101,6 +102,8 @@ static wake_result run_fetch(maskvote_sensor *sensor, uint32_t *slot)
         return (wake_result)(WAKE_VOTE_REFUSED + result);
     schedule_alarm_report(sensor);
     maskvote_record_outcomes(sensor, &reply);
+    if (reply.sections[MASKVOTE_SECTION_ROUND_BROADCAST].data) /* The held version is an earlier one. */
+        return WAKE_VERSION_ANNOUNCED;
     if (reply.participation == MASKVOTE_PARTICIPATION_NOT_INVITED || !models->version.is_training)
         return WAKE_NOT_INVITED;
     const bool has_vote = maskvote_load_vote(sensor);
@@ -113,26 +116,76 @@ static wake_result run_fetch(maskvote_sensor *sensor, uint32_t *slot)
     return sensor->votes.status == MASKVOTE_VOTE_SAVED ? WAKE_VOTE_SAVED : run_vote(sensor, *slot, true);
 }
 
-static void run_exchanges(maskvote_sensor *sensor)
+static void finish_exchanges(maskvote_sensor *sensor, wake_result result)
 {
-    uint32_t slot;
-    int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
-    wake_result result = run_fetch(sensor, &slot);
-    if (result == WAKE_VOTE_NEEDED) {
-        pace_wake(sensor, wake_ms);
-        save_clocks(sensor);
-        if (maskvote_create_vote(sensor)) {
-            result = run_vote(sensor, slot, false);
-        } else { /* It abstains, since the round would otherwise wait for this invitation. */
-            wake_ms = maskvote_get_time_ms(&sensor->timing);
-            result = run_fetch(sensor, &slot);
-        }
-    }
-    pace_wake(sensor, wake_ms);
+    pace_wake(sensor);
     save_clocks(sensor);
     if (result == WAKE_UNREACHABLE || (result == WAKE_VOTE_RECEIVED && sensor->config.gateway_count > 1))
         maskvote_schedule_vote_retry(&sensor->timing);
     sensor->is_over_budget = result == WAKE_OVER_BUDGET;
+}
+
+static void run_exchanges(maskvote_sensor *sensor)
+{
+    uint32_t slot;
+    wake_result result = run_fetch(sensor, &slot);
+    if (result == WAKE_VOTE_NEEDED) {
+        pace_wake(sensor);
+        save_clocks(sensor);
+        /* Without a vote it abstains, since the round would otherwise wait for this invitation. */
+        result = maskvote_create_vote(sensor) ? run_vote(sensor, slot, false) : run_fetch(sensor, &slot);
+    }
+    finish_exchanges(sensor, result);
+}
+
+/* Decode the round's broadcast, and store a vote on its version. Without that version, fetch again in the vote slot. */
+static void prepare_round_vote(maskvote_sensor *sensor)
+{
+    maskvote_round_plan *round = &sensor->round;
+    maskvote_broadcast_workspace *workspace = &sensor->workspace.broadcast;
+    maskvote_span sections[MASKVOTE_SECTION_KIND_COUNT];
+    uint32_t slot = round->gateway_slot;
+    const bool is_received = maskvote_decode_round(&sensor->listener, workspace, sections) &&
+                             maskvote_apply_models(sensor, slot, sections, &workspace->stage.update);
+    maskvote_record_event(sensor->board, is_received ? "round_received" : "round_missed",
+                          sensor->config.gateways[slot].index, 0);
+    round->stage = MASKVOTE_ROUND_ABSENT;
+    if (!is_received || !sensor->models.version.is_training)
+        maskvote_advance_wake(&sensor->timing, round->slot_ms - maskvote_read_counter_ms(&sensor->storage));
+    else if (maskvote_load_vote(sensor) || maskvote_create_vote(sensor))
+        round->stage = MASKVOTE_ROUND_COMPUTED;
+    else
+        finish_exchanges(sensor, run_fetch(sensor, &slot)); /* It abstains. */
+    save_clocks(sensor);
+}
+
+static void run_round_stage(maskvote_sensor *sensor)
+{
+    maskvote_round_plan *round = &sensor->round;
+    if (round->stage == MASKVOTE_ROUND_ANNOUNCED) {
+        maskvote_listen_to_round(round, &sensor->listener, &sensor->budget, &sensor->workspace.broadcast);
+        round->stage = MASKVOTE_ROUND_LISTENED;
+    } else if (round->stage == MASKVOTE_ROUND_LISTENED) {
+        prepare_round_vote(sensor);
+    } else if (maskvote_get_time_ms(&sensor->timing) < sensor->timing.record.deadline_ms) {
+        round->stage = MASKVOTE_ROUND_ABSENT;
+        finish_exchanges(sensor, run_vote(sensor, round->gateway_slot, false));
+    } else { /* The fetch asks whether the round is still open, and then sends the stored vote. */
+        run_exchanges(sensor);
+    }
+}
+
+/* Return the time until the next stage of a broadcast round, or INT64_MAX. Windows and checks wait for it, and once the
+ * sensor has listened, fetches do too. */
+static int64_t get_round_delay_ms(const maskvote_sensor *sensor)
+{
+    const maskvote_round_plan *round = &sensor->round;
+    const bool is_announced = round->stage == MASKVOTE_ROUND_ANNOUNCED;
+    if (round->stage == MASKVOTE_ROUND_ABSENT ||
+        (is_announced && round->start_ms + sensor->timing.offset_ms >= sensor->timing.next_wake_ms))
+        return INT64_MAX;
+    const int64_t due_ms = round->stage == MASKVOTE_ROUND_COMPUTED ? round->slot_ms : round->start_ms;
+    return due_ms - maskvote_read_counter_ms(&sensor->storage);
 }
 
 /* Return the time until the next window or fetch. It is negative if that is overdue. */
@@ -157,7 +210,9 @@ maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
         return sensor->storage.failure;
     const uint32_t release_number = sensor->models.release_number;
     const maskvote_check_plan check = maskvote_plan_next_check(&sensor->signal);
-    if (get_check_delay_ms(sensor, &check) <= 0) {
+    if (get_round_delay_ms(sensor) <= 0) {
+        run_round_stage(sensor);
+    } else if (get_check_delay_ms(sensor, &check) <= 0) {
         if (maskvote_run_check(sensor, &check))
             save_clocks(sensor);
     } else if (maskvote_get_window_delay_ms(sensor) <= 0) {
@@ -183,7 +238,9 @@ uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor)
     if (sensor->storage.failure)
         return 0;
     const maskvote_check_plan check = maskvote_plan_next_check(&sensor->signal);
-    int64_t sleep_ms = get_check_delay_ms(sensor, &check);
+    int64_t sleep_ms = get_round_delay_ms(sensor);
+    if (sleep_ms == INT64_MAX)
+        sleep_ms = get_check_delay_ms(sensor, &check);
     if (sleep_ms == INT64_MAX)
         sleep_ms = get_exchange_delay_ms(sensor);
     return (uint32_t)MASKVOTE_MAX(sleep_ms, 0);
@@ -193,6 +250,7 @@ uint32_t maskvote_prepare_power_off(maskvote_sensor *sensor)
 {
     const bool needs_uptime = sensor->is_over_budget && !sensor->journal.has_same_counter; /* to drain the ledger */
     if (sensor->storage.failure || !sensor->board->can_power_off || needs_uptime ||
+        get_round_delay_ms(sensor) != INT64_MAX ||
         maskvote_get_required_uptime_ms(&sensor->budget) || !maskvote_get_power_off_ms(sensor))
         return 0;
     save_clocks(sensor);

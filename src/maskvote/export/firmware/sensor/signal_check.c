@@ -69,7 +69,8 @@ static void reserve_allowance(signal_check *check)
     source->used_check = source->track.check;
     check->reservation =
         maskvote_reserve_listening(&check->sensor->budget, check->reception.gateway->slot,
-                                   allowance_ms - MASKVOTE_MIN(source->used_ms, allowance_ms), &check->reception.limit_ms);
+                                   allowance_ms - MASKVOTE_MIN(source->used_ms, allowance_ms),
+                                   MASKVOTE_MAX_LISTENING_SHARE, &check->reception.limit_ms);
     check->has_carrier = true;
 }
 

@@ -2,6 +2,8 @@
 
 #include <math.h>
 
+#include "broadcast.h"
+
 #define HOUR_MS 3600000
 
 void maskvote_start_signal_listener(maskvote_signal_listener *listener, maskvote_budget *budget)
@@ -9,7 +11,7 @@ void maskvote_start_signal_listener(maskvote_signal_listener *listener, maskvote
     const maskvote_storage *storage = budget->ledger.storage;
     const float capacity_bytes = (float)budget->capacity_bytes;
     if (!storage->board->detect_carrier || storage->board->can_power_off ||
-        !budget->timing->models->config->gateways[0].broadcast_host[0])
+        !maskvote_can_listen(budget->timing->models, 0))
         return;
     /* A start has no savings, so no number of restarts lets the samples exceed MAX_SAMPLE_SHARE of an hour's budget. */
     for (uint32_t slot = 0; slot < MASKVOTE_MAX_GATEWAY_COUNT; slot++)
@@ -24,8 +26,13 @@ void maskvote_attach_signal_request(maskvote_signal_listener *listener, uint32_t
 {
     const maskvote_signal_source *source = &listener->sources[slot];
     const maskvote_span section = MASKVOTE_SPAN(source->settings_id, source->is_known ? sizeof source->settings_id : 0);
-    listener->is_asking =
-        listener->sample_cost_ms > 0 && maskvote_attach_section(request, MASKVOTE_REQUEST_SIGNAL, section, max_size_bytes);
+    const maskvote_span reply_limit = request->sections[MASKVOTE_REQUEST_REPLY_LIMIT];
+    if (!(listener->sample_cost_ms > 0))
+        return;
+    /* An early fetch has room for only one of the two. The client sends the limit again if a reply exceeds it. */
+    request->sections[MASKVOTE_REQUEST_REPLY_LIMIT].data = NULL;
+    listener->is_asking = maskvote_attach_section(request, MASKVOTE_REQUEST_SIGNAL, section, max_size_bytes);
+    maskvote_attach_section(request, MASKVOTE_REQUEST_REPLY_LIMIT, reply_limit, max_size_bytes);
 }
 
 void maskvote_apply_signal_sections(maskvote_signal_listener *listener, uint32_t slot,

@@ -7,6 +7,7 @@
 #include "device_status.h"
 #include "models.h"
 #include "reporter.h"
+#include "round_listener.h"
 #include "signal_listener.h"
 #include "unanswered_airtime.h"
 #include "workspace.h"
@@ -60,11 +61,13 @@ typedef struct {
     maskvote_path paths[MASKVOTE_MAX_GATEWAY_COUNT];
     maskvote_gateway_state gateways[MASKVOTE_MAX_GATEWAY_COUNT];
     int64_t header_counter_ms; /* at which a gateway sent the header of the last fetch reply */
+    int64_t fetch_ms;          /* at which the last fetch began, as maskvote_get_time_ms counts */
     bool is_over_budget;       /* The last wake was. */
     bool awaits_first_wake;    /* No report advances it, since it waits only for the budget. */
     maskvote_wake_timing timing;
     maskvote_listener listener;
     maskvote_signal_listener signal;
+    maskvote_round_plan round;
     maskvote_models models;
     maskvote_config config;
     maskvote_reporter reporter;

@@ -58,8 +58,8 @@ void maskvote_receive_window(maskvote_sensor *sensor)
     maskvote_listener *listener = &sensor->listener;
     const uint32_t slot = listener->slot;
     uint32_t limit_ms;
-    const maskvote_reservation reservation =
-        maskvote_reserve_listening(&sensor->budget, slot, listener->allowance_ms, &limit_ms);
+    const maskvote_reservation reservation = maskvote_reserve_listening(&sensor->budget, slot, listener->allowance_ms,
+                                                                        MASKVOTE_MAX_LISTENING_SHARE, &limit_ms);
     const maskvote_window_result result = maskvote_run_window(listener, &sensor->workspace.broadcast, limit_ms);
     maskvote_settle_listening(&sensor->budget, slot, reservation, result.listening_ms);
     if (result.has_new_release)

@@ -45,7 +45,7 @@ maskvote_status maskvote_run_wake(maskvote_sensor *sensor);
 uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor);
 
 /* With board->can_power_off: store the time, and return for how long to power off. 0 means that the board must keep its
- * RAM and its counter, and only sleep: for a broadcast, or to refill the airtime budget. */
+ * RAM and its counter, and only sleep: for a broadcast, a vote slot, or to refill the airtime budget. */
 uint32_t maskvote_prepare_power_off(maskvote_sensor *sensor);
 
 /* Return the number of the release that scores clips, or 0 before the first. */
