@@ -34,6 +34,8 @@ Two short waits remain, since replanning would cost a whole sleep. A command tha
 | 0.5.0 | 96.6% | 65% | 24.5 | 173 |
 | **One rule** | 97.9% | 76% | 23.1 | 161 |
 
+A version of 1,000,000 sensors that adopts one revocation takes 22 ms of the leader's CPU, and took 43 (median of five builds of its entry, on a shared machine).
+
 I expected more waits from the simpler rule. It waited less in two runs and more in one, since falling rates make no sensor late.
 
 `python -m benchmarks.second_schedule --load-test` on real processes: 4,000 sensors without labels, 10% attackers, 20 rounds of 2,300 s, seed 6001, one run each.

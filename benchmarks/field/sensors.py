@@ -13,6 +13,7 @@ from benchmarks.field.soundscape import Soundscape, assess_features, forge_margi
 from maskvote.field.nights import HISTORY_NIGHT_COUNT, compute_score_bins
 from maskvote.model.assessment import Assessment
 from maskvote.model.model_file import Model
+from maskvote.model.phases import PhaseKind
 from maskvote.model.sound_history import mark_changed_clips
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.protocol.config import load_config
@@ -99,7 +100,7 @@ class Sensors:
 
         if await run_operation(agent.fetch) is WakeResult.VOTE_NEEDED:
             sensor, labels = agent.sensor_index, self._get_vote_labels(agent)
-            if self._votes.has_enough_clips(labels, agent.review.get_teachers() is not None):
+            if self._votes.has_enough_clips(labels, agent.review.vote_kind):
                 features = self.features[sensor, : len(labels)].astype(np.float32)
                 vote = self._votes.compute_vote(sensor, agent.version, agent.review, features, labels)
                 await run_operation(
@@ -136,8 +137,8 @@ class Sensors:
                     agent, Model(self._settings, release.publication, release.number, release.novelty)
                 )
         labels = self._get_vote_labels(agent)
-        agent.is_abstaining = not self._votes.has_enough_clips(labels, is_review=False)
-        agent.review.has_clips = self._votes.has_enough_clips(labels, is_review=True)
+        agent.is_abstaining = not self._votes.has_enough_clips(labels, PhaseKind.LABELLED)
+        agent.review.has_clips = self._votes.has_enough_clips(labels, PhaseKind.REVIEW)
 
     def _score_batches(self, agent: SensorAgent, model: Model) -> None:
         sensor, threshold = agent.sensor_index, model.publication.threshold

@@ -11,6 +11,7 @@ from maskvote.errors import InputError, StorageError
 from maskvote.field.nights import compute_score_bins
 from maskvote.model.assessment import Assessment
 from maskvote.model.model_file import Model
+from maskvote.model.phases import PhaseKind
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.releases import Release, compute_release_hash
 from maskvote.protocol.reports import NO_SCORE_BIN
@@ -161,7 +162,7 @@ class SensorProcess:
 
     def _compute_vote(self, version: Version) -> bytes | None:
         agent, clips, labels = self._agent, self._history.clips, self._get_vote_labels()
-        if not self._votes.has_enough_clips(labels, agent.review.get_teachers() is not None):
+        if not self._votes.has_enough_clips(labels, agent.review.vote_kind):
             return None
         vote = self._votes.compute_vote(
             agent.sensor_index, version, agent.review, clips.analysis.features, labels
@@ -237,8 +238,8 @@ class SensorProcess:
             agent.store.save_row(IMPORT_OFFSET_TABLE, None)
         clips = history.clips
         labels = self._get_vote_labels()
-        agent.is_abstaining = not self._votes.has_enough_clips(labels, is_review=False)
-        agent.review.has_clips = self._votes.has_enough_clips(labels, is_review=True)
+        agent.is_abstaining = not self._votes.has_enough_clips(labels, PhaseKind.LABELLED)
+        agent.review.has_clips = self._votes.has_enough_clips(labels, PhaseKind.REVIEW)
         self._scheduler.enable_votes()
         while (release := agent.models.get_scoring_model()) is not None and (
             self._scored is None or self._scored[0] != release or self._scored[1] is not clips

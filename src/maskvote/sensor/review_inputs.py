@@ -2,6 +2,7 @@
 
 import msgspec
 
+from maskvote.model.phases import PhaseKind
 from maskvote.protocol import review_messages as messages
 from maskvote.protocol.sensor_messages import RequestSection, Section
 from maskvote.protocol.updates import decode_key_set
@@ -32,6 +33,11 @@ class ReviewInputs:
     def downloaded_clips(self) -> bytes | None:
         """None while those of the enrollment are current."""
         return None if self._row.shared_clips is None else self._row.shared_clips.clips
+
+    @property
+    def vote_kind(self) -> PhaseKind:
+        """A sensor that lacks the review round's teacher votes on its labelled clips."""
+        return PhaseKind.LABELLED if self.get_teachers() is None else PhaseKind.REVIEW
 
     def get_teachers(self) -> Teachers | None:
         """Return None in a labelled round, or if the gateway has withheld the round's teacher."""

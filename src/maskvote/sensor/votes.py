@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.model.network import Floats
+from maskvote.model.phases import PhaseKind
 from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import append_statistic
@@ -39,9 +40,10 @@ class VoteComputer:
         )
         self._clip_groups: dict[int, bytes] = {}
 
-    def has_enough_clips(self, labels: NDArray[np.int8], is_review: bool) -> bool:
+    def has_enough_clips(self, labels: NDArray[np.int8], kind: PhaseKind) -> bool:
         """A vote on fewer would reveal too much of each."""
-        return int(np.count_nonzero((labels != NO_LABEL) | is_review)) >= self._settings.min_vote_clip_count
+        clip_count = int(np.count_nonzero(labels != NO_LABEL)) if kind.needs_labels else len(labels)
+        return clip_count >= self._settings.min_vote_clip_count
 
     def compute_vote(
         self,

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.model.phases import PhaseKind
 from maskvote.protocol.reports import THRESHOLD_BIN, Batch, BatchSource
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Host
@@ -160,8 +161,8 @@ class SimulatedSensor:
     def start_fetch(self, on_done: DoneCallback) -> None:
         """A missed wake sends nothing, and is repeated one period later."""
         self.agent.is_abstaining, self.agent.review.has_clips = (
-            self._is_abstaining(False),
-            not self._is_abstaining(True),
+            self._is_abstaining(PhaseKind.LABELLED),
+            not self._is_abstaining(PhaseKind.REVIEW),
         )
         if not self.is_awake():
             self._context.on_wake_end(self, False)
@@ -247,14 +248,14 @@ class SimulatedSensor:
             self._reboot_count = 0
             on_done(result)
 
-    def _is_abstaining(self, is_review: bool) -> bool:
+    def _is_abstaining(self, kind: PhaseKind) -> bool:
         return not (
             self.has_flag(messages.IS_ATTACKER)
-            or self._context.trainer.has_enough_clips(self.position, self.agent, is_review)
+            or self._context.trainer.has_enough_clips(self.position, self.agent, kind)
         )
 
     def _compute_vote(self, version: Version) -> bytes | None:
-        if self._is_abstaining(self.agent.review.get_teachers() is not None):
+        if self._is_abstaining(self.agent.review.vote_kind):
             return None
         is_tampered = self.has_flag(messages.IS_TAMPERED)
         return self._context.trainer.compute_vote(self.position, version, self.agent, is_tampered)

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.model.phases import PhaseKind
 from maskvote.protocol.versions import Version
 from maskvote.sensor.agent import SensorAgent
 from maskvote.sensor.votes import LocalVote, VoteComputer
@@ -22,9 +23,9 @@ class VoteTrainer:
         self._voters: dict[tuple[int, int], int] = {}  # clip index by (round number, sensor index)
         self._site_features: dict[int, NDArray[np.float32]] = {}  # as in ExpectedVotes
 
-    def has_enough_clips(self, position: int, agent: SensorAgent, is_review: bool) -> bool:
+    def has_enough_clips(self, position: int, agent: SensorAgent, kind: PhaseKind) -> bool:
         launch = self._launch
-        if is_review:
+        if not kind.needs_labels:
             clip_count = int(launch.clip_counts[position])
         elif launch.label_counts is None:
             clip_count = len(launch.clips[int(launch.clip_indexes[position])])
