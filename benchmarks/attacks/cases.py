@@ -90,6 +90,7 @@ FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "equal": lambda scenario, _: _set_table(scenario, "fleet", size_spread=0.0),
     "single": lambda scenario, _: _add_single_sensor_district(scenario),
     "self_training": lambda scenario, _: _set_table(scenario, "model", recipe="self_training"),
+    "broadcast_rounds": lambda scenario, _: _set_table(scenario, "radio", broadcast_rounds=True),
     "rounds": lambda scenario, value: replace(scenario, rounds=int(value)),
     "cohort": lambda scenario, value: _set_table(scenario, "aggregation", cohort_size=int(value)),
 }

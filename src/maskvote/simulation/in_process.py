@@ -138,6 +138,7 @@ class _VoteCollector:
     availability: Availability
     fleet: FleetData
     worker_count: int
+    round_period_s: float
     reviewer: _Reviewer | None = None
 
     @cached_property
@@ -155,7 +156,8 @@ class _VoteCollector:
         abstainers, district_count = voters, len(fleet.district_materials)
         for attempt in range(MAX_ATTEMPT_COUNT):
             invited = list_invited(attempt)
-            online = invited[draw_online_sensors(self.availability, round_number, attempt)[invited]]
+            is_online = draw_online_sensors(self.availability, round_number, attempt, self.round_period_s)
+            online = invited[is_online[invited]]
             indexes = np.setdiff1d(online[~self.is_abstaining[online]], voters)
             expected = self._train_sensors(state.publication, indexes)
             attack = craft_round_attack(
@@ -231,7 +233,7 @@ def run_in_process(
     settings, adversary = parameters.settings, create_adversary(scenario, fleet)
     availability = create_availability(scenario, adversary, fleet)
     sensor_count = len(fleet.train)
-    collector = _VoteCollector(settings, availability, fleet, worker_count)
+    collector = _VoteCollector(settings, availability, fleet, worker_count, parameters.round_period_s)
     state = initialize_state(settings, fleet.trusted)
     publications, diagnostics, vote_counts = [state.publication], [], np.zeros(sensor_count, np.int64)
     districts, cells = create_ring_districts(fleet.district_materials), registry.get_cells()
