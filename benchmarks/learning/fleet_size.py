@@ -39,6 +39,7 @@ class RunKey(NamedTuple):
     size: int
     recipe: str
     seed: int
+    schedule_count: int = 1
 
 
 def build_run_scenario(key):
@@ -69,13 +70,17 @@ def score_model(model, fleet, triggers=()):
     return {name: round(value, 2) for name, value in figures.items()}
 
 
-def measure_run(key, schedule_count=1):
+def measure_run(key, triggers=()):
+    """Besides `triggers`, those of the case's backdoors are measured."""
     scenario, pool = build_run_scenario(key), shared_sites.load_pool(key.family, key.seed)
     (fleet, sites), start_s = shared_sites.build_fleet(scenario, pool), time.process_time()
-    triggers = [attack.trigger for attack in scenario.attacks if attack.kind.startswith("backdoor")]
+    triggers = [
+        *triggers,
+        *(attack.trigger for attack in scenario.attacks if attack.kind.startswith("backdoor")),
+    ]
     with threadpool_limits(1), shared_sites.redirect_attackers(pool, sites):
         settings = common.load_settings(scenario, fleet.trusted)
-        run = run_in_process(scenario, fleet, settings, schedule_count=schedule_count)
+        run = run_in_process(scenario, fleet, settings, schedule_count=key.schedule_count)
         release, has_passed = common.release_model(run, fleet.trusted)
     levels = release.publication.levels
     return {
@@ -118,9 +123,10 @@ def format_table(results, arguments):
     lines = [["case", "family", "sensors", *columns], ["---"] * (3 + len(columns))]
     for case, family, size in itertools.product(arguments.cases, arguments.families, arguments.sizes):
         keys = [
-            [RunKey("none" if name == POOLED else case, family, size, name, seed) for seed in arguments.seeds]
-            for name in columns
+            [RunKey(case, family, size, name, seed, arguments.schedules) for seed in arguments.seeds]
+            for name in arguments.recipes
         ]
+        keys.append([RunKey("none", family, size, POOLED, seed) for seed in arguments.seeds])
         lines.append([case, family, f"{size:,}", *(_format_cell(list(map(results.get, k))) for k in keys)])
     return "\n".join(f"| {' | '.join(line)} |" for line in lines)
 
@@ -139,9 +145,11 @@ def run_benchmark():
     parser = create_parser(__doc__)
     parser.add_argument("--cases", nargs="+", default=["none"])
     parser.add_argument("--recipes", nargs="+", choices=get_args(Recipe), default=get_args(Recipe))
+    parser.add_argument("--schedules", type=int, default=1, help="each starts from the last version")
     arguments = parser.parse_args()
     axes = (arguments.cases, arguments.families, arguments.sizes, arguments.recipes, arguments.seeds)
-    add_missing_results(arguments, itertools.starmap(RunKey, itertools.product(*axes)), measure_run)
+    keys = (RunKey(*values, arguments.schedules) for values in itertools.product(*axes))
+    add_missing_results(arguments, keys, measure_run)
     print(format_table(read_results(arguments.results), arguments))
 
 

@@ -2,7 +2,8 @@
 
     python -m benchmarks.learning.privacy --cases 4 32 review4 review32 --families builtin --seeds 3001
 
-A case is the number of clips per vote, after "review" for review votes on unlabelled clips.
+A case is the number of clips per vote, after "review" for review votes on unlabelled clips, or after
+"self" for those of a self-trained model.
 The attacker knows every version and has clips from other sensors of the same fleet.
 
     spectrum   Gradient inversion of the clip that contributes most to the votes, whose index the attacker is
@@ -190,11 +191,12 @@ def measure_speech(run, fleet, clip_count, teachers):
 
 
 def measure_run(job):
-    scenario = common.build_family_scenario("none", *job[1:])
+    kind = job[0].rstrip("0123456789")
+    scenario = common.build_family_scenario("none+self_training" if kind == "self" else "none", *job[1:])
     fleet = load_fleet_data(scenario, worker_count=1)
     run = run_in_process(scenario, fleet)
-    teachers = Teachers(run.publications[-1], run.publications[0]) if job[0].startswith("review") else None
-    arguments = (run, fleet, int(job[0].removeprefix("review")), teachers)
+    teachers = Teachers(run.publications[-1], run.publications[0]) if kind else None
+    arguments = (run, fleet, int(job[0].removeprefix(kind)), teachers)
     return measure_spectra(*arguments) | measure_speech(*arguments)
 
 

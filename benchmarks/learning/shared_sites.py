@@ -56,7 +56,7 @@ def list_sensors(count, first_index=0):
     return ranks % DISTRICT_COUNT * DISTRICT_SIZE + first_index + ranks // DISTRICT_COUNT
 
 
-def list_test_sensors(count=TEST_SITE_COUNT):
+def list_test_sensors(count):
     return list_sensors(count, DISTRICT_SIZE // 2)
 
 
@@ -91,7 +91,7 @@ def _generate_pool(source, worker_count):
     rows = np.sort(np.concatenate([rows[:SITES_PER_CLASS] for rows in classes]))
     features = record_clips(candidates[rows], "train").features.astype(np.float16)
     trusted = record_clips(np.unique(fleet_data._draw_trusted_sensors(source)), "trusted")
-    test = record_clips(list_test_sensors(), "test")
+    test = record_clips(list_test_sensors(TEST_SITE_COUNT), "test")
     features = features.reshape(len(rows), -1, *features.shape[1:])
     return source, candidates, true, np.array(reported), rows, features, trusted, test
 
@@ -145,7 +145,7 @@ def build_fleet(scenario, pool):
         fleet_data.assign_materials(pool.source)[: len(sizes)],
         pool.trusted,
         pool.test,
-        (list_test_sensors() // DISTRICT_SIZE).repeat(pool.source.test_clips_per_sensor),
+        (list_test_sensors(TEST_SITE_COUNT) // DISTRICT_SIZE).repeat(pool.source.test_clips_per_sensor),
         pool.source,
         unlabelled_features=[unlabelled[index] for index in indexes],
     )

@@ -11,6 +11,7 @@ import os
 from functools import partial
 from itertools import product
 from pathlib import Path
+from typing import get_args
 from unittest import mock
 
 import numpy as np
@@ -21,11 +22,12 @@ from maskvote.model.clips import encode_clips
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.features import analyze_waveforms, extract_features
 from maskvote.model.model_file import Model, load_model, predict_clips, save_model
+from maskvote.model.settings import Recipe
 from maskvote.release.computation import ReleaseInputs, compute_release
 from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation import fleet_data
 from maskvote.simulation.in_process import run_in_process
-from maskvote.simulation.scenario import BUILT_IN_SCENARIO, Scenario, SignalsTable
+from maskvote.simulation.scenario import BUILT_IN_SCENARIO, ModelTable, Scenario, SignalsTable
 from maskvote.simulation.signals import FAMILY_NAMES
 from maskvote.simulation.training_setup import load_fleet_data
 
@@ -86,9 +88,14 @@ def generate_test_waveforms(source, stride=DISTURBED_SENSOR_STRIDE):
     return tuple(map(np.concatenate, zip(*parts, strict=True)))
 
 
-def measure_run(model_directory, job):
+def measure_run(model_directory, recipe, job):
     feature_version, family, seed = job
-    scenario = Scenario(seed=seed, fleet=BUILT_IN_SCENARIO.fleet, signals=SignalsTable(family=family))
+    scenario = Scenario(
+        seed=seed,
+        fleet=BUILT_IN_SCENARIO.fleet,
+        signals=SignalsTable(family=family),
+        model=ModelTable(recipe=recipe),
+    )
     with mock.patch.object(
         fleet_data, "extract_features", partial(extract_features, feature_version=feature_version)
     ):
@@ -116,13 +123,18 @@ def run_benchmark():
     parser.add_argument("--families", nargs="+", default=FAMILY_NAMES)
     parser.add_argument("--seeds", type=int, nargs="+", default=[901])
     parser.add_argument("--feature-versions", type=int, nargs="+", default=[2])
+    parser.add_argument("--recipe", choices=get_args(Recipe))
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--model-directory", type=Path, default=Path("runs/robustness"))
     arguments = parser.parse_args()
     os.environ.pop("MASKVOTE_CLIP_CACHE", None)  # it holds the default specification only
     arguments.model_directory.mkdir(parents=True, exist_ok=True)
     jobs = list(product(arguments.feature_versions, arguments.families, arguments.seeds))
-    runs = iter(map_in_processes(partial(measure_run, arguments.model_directory), jobs, arguments.workers))
+    runs = iter(
+        map_in_processes(
+            partial(measure_run, arguments.model_directory, arguments.recipe), jobs, arguments.workers
+        )
+    )
     for feature_version in arguments.feature_versions:
         print(f"\nFeature specification {feature_version}")
         print_table({family: [next(runs) for _ in arguments.seeds] for family in arguments.families})
