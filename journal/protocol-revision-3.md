@@ -55,7 +55,7 @@ clock. It is a **check** if n modulo the check length equals the check phase. Ga
 
 | Section | Content |
 |---|---|
-| Signal settings | the first 10 bytes of the SHA-256 of the gateway's signal key; varints: occasion interval in seconds, check length in occasions, check phase, signal duration in ticks |
+| Signal settings | the first 10 bytes of the SHA-256 of the gateway's signal key; varints: occasion interval in seconds, check length in occasions, check phase, signal duration in ticks; optionally the scan length (1) |
 | Signal clock | the signal clock at the reply's next fetch, in ticks (5). Count the sleep from the start of the datagram with the reply's header |
 
 The **signal key** is an Ed25519 key that the gateway derives from its node key. A sensor learns its hash under OSCORE, and each header carries the key, so no bundle needs it. A reply that is a download
@@ -83,9 +83,9 @@ A **run** is `start (varint) || duration (varint) || a frame hash per frame`, wi
 | 3 pages | a byte whose bit 0 says that they include the districts of which this gateway is the standby; a run of all pages |
 | 4 release delta | the base release's number (varint), and then as kind 1 |
 | 5 other model's release | the model's ID prefix (4), and then as kind 1 |
-| 6 access | the seconds over which sensors without a sleep spread their first contacts (varint). A sensor that has stored its signal settings, but lost its clock, takes the time from this header |
+| 6 access | the seconds over which restarted sensors spread their fetches (varint). A sensor that has stored its signal settings, but lost its clock, takes the time from this header |
 
-Kinds 4 to 6 are assigned for later steps. The first layout also had header kinds for a round's version, its invited sensors, slots and receipts. [Broadcast rounds](broadcast-rounds.md) need none of them: reply section 23 announces the
+Kinds 4 and 5 are assigned for later steps. The first layout also had header kinds for a round's version, its invited sensors, slots and receipts. [Broadcast rounds](broadcast-rounds.md) need none of them: reply section 23 announces the
 fragments and the sensor's slot under OSCORE.
 
 Sensor s is on page `s mod page count`, with the rank `s div page count`. A **page entry** only advances the next wake, which is an ordinary fetch.

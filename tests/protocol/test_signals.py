@@ -77,9 +77,9 @@ def sign_bytes(unsigned):
 
 
 def test_later_sections_and_fields_are_skipped():
-    data = sign_bytes(SIGNED_HEADER[:-64] + encode_sections({6: b"\x10", 9: b"a version"}))
+    data = sign_bytes(SIGNED_HEADER[:-64] + encode_sections({7: b"\x10", 9: b"a version"}))
     assert verify_header(data, SETTINGS.key_hash, CLUSTER_ID, GATEWAY_INDEX) == HEADER
-    assert signals.decode_signal_settings(signals.encode_signal_settings(SETTINGS) + b"later") == SETTINGS
+    assert signals.decode_signal_settings(signals.encode_signal_settings(SETTINGS) + b"\0later") == SETTINGS
     signal = Signal(GATEWAY_INDEX, b"id", 1, 2)
     assert decode_signal_frame(encode_signal_frame(signal, 0) + b"later") == signal
 

@@ -18,6 +18,9 @@ from maskvote.runtime.migrations import migrate_table
 from maskvote.training.plan_signal import SignalPlan
 
 SIGNAL_TABLE = "signal_news"
+# So many restarts in one occasion interval start the signal for the first time. Tampered sensors can claim
+# them, so it is not repeated within the second.
+MIN_RESTART_COUNT, RESTART_NEWS_S, MIN_RESTART_GAP_S = 10, 3600, 6 * 3600
 UNKNOWN_LIFETIME_S = 2 * MAX_SLEEP_S  # A working sensor fetches from each of its gateways within this time.
 
 
@@ -50,7 +53,9 @@ class SignalNews:
         stored = storage.load_row(host, SIGNAL_TABLE, _Row)
         self.has_listeners, self._row = stored is not None, stored or _Row(0, -math.inf)
         self.plan: SignalPlan | None = None
-        self.replanned_number = 0
+        self.replanned_number = self.access_s = 0
+        self.restart_s = -math.inf  # when many sensors were last found to have restarted
+        self._scan_times_s: dict[int, float] = {}  # of the last sensors that have said so, oldest first
         # These four are disjoint. The informed listeners have fetched since the invitations changed.
         self._informed, self._uninformed, self._pollers = set[int](), set[int](), set[int]()
         self._unknown, self._unknown_s = set(contacts.rows), windows.get_time_s()
@@ -61,12 +66,14 @@ class SignalNews:
         """When this gateway got the deployed release."""
         return self._row.release_s
 
-    def observe_update(self, plan: SignalPlan | None, release_number: int, replanned_number: int) -> None:
+    def observe_update(
+        self, plan: SignalPlan | None, access_s: int, release_number: int, replanned_number: int
+    ) -> None:
         now_s = self._windows.get_time_s()
         if self.plan not in (None, plan):
             self._unknown, self._unknown_s = self._unknown | self._informed | self._uninformed, now_s
             self._informed, self._uninformed = set(), set()
-        self.plan = plan
+        self.plan, self.access_s = plan, access_s
         if release_number != self._row.release_number or self._row.release_s > now_s:
             self._row = _Row(release_number, now_s)
             if self.has_listeners:
@@ -123,7 +130,11 @@ class SignalNews:
             % plan.check_length
         )
         ticks = math.floor(plan.signal_s * TICKS_PER_SECOND)
-        return signals.SignalSettings(self._key_hash, plan.interval_s, plan.check_length, phase, ticks)
+        # In a scan's first interval, as many sensors fetch as the channel carries.
+        scan_length = min((self.access_s // plan.interval_s).bit_length(), signals.MAX_SCAN_LENGTH)
+        return signals.SignalSettings(
+            self._key_hash, plan.interval_s, plan.check_length, phase, ticks, scan_length
+        )
 
     def build_sections(
         self,
@@ -142,6 +153,8 @@ class SignalNews:
         if (held_id := request.sections.get(RequestSection.SIGNAL)) is None or self.plan is None:
             self._pollers.add(sensor_index)
             return {}
+        if held_id == signals.SCANNED_SECTION:
+            self._record_restart(sensor_index, self.plan)
         self._informed.add(sensor_index)
         if not self.has_listeners:
             self.has_listeners = True
@@ -160,6 +173,23 @@ class SignalNews:
 
     def write_row(self) -> None:
         storage.save_row(self._host, SIGNAL_TABLE, self._row if self.has_listeners else None)
+
+    def is_restart_news(self, time_s: float) -> bool:
+        return bool(self.access_s) and time_s < self.restart_s + RESTART_NEWS_S
+
+    def _record_restart(self, sensor_index: int, plan: SignalPlan) -> None:
+        """Restarted sensors have lost their wakes, so the pages must list them again."""
+        times_s, now_s = self._scan_times_s, self._windows.get_time_s()
+        times_s.pop(sensor_index, None)
+        times_s[sensor_index] = now_s
+        if len(times_s) < MIN_RESTART_COUNT:
+            return
+        oldest_s = times_s.pop(next(iter(times_s)))
+        if now_s - oldest_s <= plan.interval_s and now_s >= self.restart_s + MIN_RESTART_GAP_S:
+            self._uninformed |= self._informed
+            self.restart_s, self._informed = now_s, set()
+            self._host.record_event("district_restarted")
+            self._notify_sender()
 
     def _notify_sender(self) -> None:
         if not self.has_listeners:

@@ -52,7 +52,8 @@ class _Pages(NamedTuple):
 
 class OccasionBuilder:
     """A release is news for a longest sleep, after which every sensor has polled. Invitations are news while
-    their schedule runs, if a listener has not fetched since they changed.
+    their schedule runs, if a listener has not fetched since they changed. Both are news after a district's
+    restart.
     """
 
     def __init__(self, intake: VoteIntake) -> None:
@@ -69,7 +70,9 @@ class OccasionBuilder:
         if plan is None or not self._news.has_listeners:
             return math.inf
         start_s = self._news.get_occasion_s(self._find_next_occasion(plan)) - plan.signal_s / 2
-        has_news = self._is_release_news(start_s) or self._is_schedule_news()
+        has_news = (
+            self._is_release_news(start_s) or self._news.is_restart_news(start_s) or self._is_schedule_news()
+        )
         return start_s - self._windows.offset_s if has_news else math.inf
 
     def take_frames(self) -> list[TimedFrame]:
@@ -85,9 +88,14 @@ class OccasionBuilder:
         fragments = self._select_fragments(plan, occasion) if self._is_release_news(start_s) else []
         pages = self._build_pages(plan, occasion, fragments)
         is_announcing = self._update_due_occasion()
-        if not (fragments or pages.frames or is_announcing):
+        is_restart = self._news.is_restart_news(start_s)
+        if not (fragments or pages.frames or is_announcing or is_restart):
             return []
-        priority = self._select_priority(plan, occasion, check, pages.is_truncated)
+        priority = (
+            Priority.BROADCAST
+            if is_restart
+            else self._select_priority(plan, occasion, check, pages.is_truncated)
+        )
         if priority is None:
             return []
         frames = self._build_frames(
@@ -109,7 +117,8 @@ class OccasionBuilder:
 
     def _is_release_news(self, time_s: float) -> bool:
         intake = self._intake
-        return intake.release is not None and time_s < self._news.release_s + intake.get_max_sleep_s()
+        is_recent = time_s < self._news.release_s + intake.get_max_sleep_s()
+        return intake.release is not None and (is_recent or self._news.is_restart_news(time_s))
 
     def _is_schedule_news(self) -> bool:
         intake = self._intake
@@ -197,16 +206,20 @@ class OccasionBuilder:
     def _build_header(self, occasion: int, check: int, pages: _Pages, has_release: bool) -> Header:
         """Return it without its runs."""
         content = self._encoded[1].content if has_release and self._encoded else None
-        due = self._due_occasion
+        due, access_s = (
+            self._due_occasion,
+            self._news.access_s * self._news.is_restart_news(self._last_start_s),
+        )
         facts = encode_varints(
             content.number if content else 0,
             self._news.replanned_number,
             due or 0,
             pages.has_standby,
             pages.is_truncated * check,
+            int(max(0.0, self._news.restart_s)),
         )
         news_id = signals.compute_news_id(facts)
-        if content is not None and due is None and not pages.frames:
+        if content is not None and due is None and not pages.frames and not access_s:
             news_id = signals.get_release_news_id(content.number)
         return Header(
             occasion,
@@ -215,6 +228,7 @@ class OccasionBuilder:
             release=content,
             due_occasions=None if due is None else min(max(0, due - occasion), 2**17 - 1),
             pages_standby=pages.has_standby,
+            access_s=access_s,
         )
 
     def _build_frames(

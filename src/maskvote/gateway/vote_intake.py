@@ -33,7 +33,7 @@ from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus, is_payload_size_valid
 from maskvote.runtime.host import Host
 from maskvote.training.plan_radio import RadioSettings
-from maskvote.training.plan_signal import SignalPlan, plan_signal
+from maskvote.training.plan_signal import SignalPlan, compute_access_s, plan_signal
 
 
 class VoteIntake:
@@ -95,7 +95,11 @@ class VoteIntake:
         self.admission.observe_release(release_number, now_s, now_s if self.leader else self._leader_change_s)
         self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
-        self.signal_news.observe_update(self._plan_signal(), release_number, update.replanned_number)
+        sensor_count = sum(len(district.roster) for district in self.districts if district.is_primary)
+        access_s = compute_access_s(self.parameters.radio or self._default_radio, sensor_count)
+        self.signal_news.observe_update(
+            self._plan_signal(), access_s, release_number, update.replanned_number
+        )
         self._delete_last_votes()
 
     def _plan_signal(self) -> SignalPlan | None:

@@ -5,6 +5,7 @@ It has a hash of each later frame, so a forged frame costs a sensor no more than
 
 import hashlib
 import hmac
+from contextlib import suppress
 from enum import IntEnum
 from functools import lru_cache
 
@@ -28,6 +29,7 @@ class HeaderSection(IntEnum):
     RELEASE = 1
     RELEASE_DUE = 2
     PAGES = 3
+    ACCESS = 6
 
 
 class Run(msgspec.Struct, frozen=True, gc=False):
@@ -42,6 +44,7 @@ class Header(msgspec.Struct, frozen=True, gc=False):
     """`fragments` are those of `release`. A release is expected `due_occasions` after `occasion`.
 
     With `pages_standby`, the pages include the districts of which the gateway is the standby.
+    Restarted sensors spread their fetches over `access_s`, unless it is 0.
     """
 
     occasion: int
@@ -52,6 +55,7 @@ class Header(msgspec.Struct, frozen=True, gc=False):
     due_occasions: int | None = None
     pages: Run | None = None
     pages_standby: bool = False
+    access_s: int = 0
 
 
 def derive_signal_key(node_key: Ed25519PrivateKey) -> Ed25519PrivateKey:
@@ -75,6 +79,8 @@ def sign_header(header: Header, key: Ed25519PrivateKey, cluster_id: bytes, gatew
     if header.pages is not None:
         flags = header.pages_standby * _STANDBY_FLAG
         sections[HeaderSection.PAGES] = flags.to_bytes() + _encode_run(header.pages)
+    if header.access_s:
+        sections[HeaderSection.ACCESS] = encode_varint(header.access_s)
     fields = encode_varint(header.occasion) + header.nonce + header.news_id
     data = key.public_key().public_bytes_raw() + fields + encode_sections(sections)
     return data + key.sign(get_signed_header_content(cluster_id, gateway_index, data))
@@ -106,7 +112,10 @@ def verify_header(data: bytes, key_hash: bytes, cluster_id: bytes, gateway_index
     pages_standby = False
     if section := readers.get(HeaderSection.PAGES):
         pages_standby, pages = bool(section.read_byte() & _STANDBY_FLAG), _read_run(section)
-    return Header(occasion, nonce, news_id, release, fragments, due_occasions, pages, pages_standby)
+    access_s = 0
+    with suppress(ValueError):  # A sensor that never scans skips this section, and accepts the same headers.
+        access_s = PayloadReader(sections.get(HeaderSection.ACCESS, b"")).read_varint(17)
+    return Header(occasion, nonce, news_id, release, fragments, due_occasions, pages, pages_standby, access_s)
 
 
 def get_signed_header_content(cluster_id: bytes, gateway_index: int, unsigned: bytes) -> bytes:

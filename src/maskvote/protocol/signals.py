@@ -18,6 +18,8 @@ MAX_SIGNAL_BYTES = FRAME_HEADER_BYTES + 3 + NEWS_ID_SIZE_BYTES + 4
 MAX_HEADER_BYTES, MAX_PART_COUNT = 1024, 16
 PART_OVERHEAD_BYTES = FRAME_HEADER_BYTES + 3 + 1
 MIN_SIGNAL_TICKS = 12  # so that the samples of a check are at least one tick apart
+MAX_SCAN_LENGTH = 12
+SCANNED_SECTION = b"\0"  # in place of the settings' ID: the sensor has restarted, and found no signal
 _SIGNAL_CODE, _HEADER_CODE, _PAGE_CODE = 5, 6, 7
 _TICK_BITS = 14
 _HASHED_NEWS_FLAG = 0x8000
@@ -25,13 +27,14 @@ _HASHED_NEWS_FLAG = 0x8000
 
 class SignalSettings(msgspec.Struct, frozen=True, gc=False):
     """Occasion n is at n * `interval_s` on the signal clock, and a check if n % `check_length` is
-    `check_phase`."""
+    `check_phase`. A restarted sensor listens for up to `scan_length` occasions before it fetches."""
 
     key_hash: bytes
     interval_s: int
     check_length: int
     check_phase: int
     signal_ticks: int
+    scan_length: int = 0
 
     def find_check(self, occasion: int) -> int:
         """Return the first check from `occasion` on."""
@@ -86,7 +89,8 @@ def compute_settings_id(section: bytes) -> bytes:
 
 
 def encode_signal_settings(settings: SignalSettings) -> bytes:
-    return settings.key_hash + encode_varints(*msgspec.structs.astuple(settings)[1:])
+    values = msgspec.structs.astuple(settings)[1:]
+    return settings.key_hash + encode_varints(*values if settings.scan_length else values[:-1])
 
 
 @lru_cache(maxsize=1024)  # The sensors of one simulator process share the result.
@@ -103,7 +107,8 @@ def decode_signal_settings(data: bytes) -> SignalSettings:
         raise ValueError(
             f"the signal's {interval_s=}, {check_length=}, {check_phase=} or {signal_ticks=} is out of range"
         )
-    return SignalSettings(key_hash, interval_s, check_length, check_phase, signal_ticks)
+    scan_length = 0 if reader.is_at_end else min(reader.read_byte(), MAX_SCAN_LENGTH)
+    return SignalSettings(key_hash, interval_s, check_length, check_phase, signal_ticks, scan_length)
 
 
 def encode_signal_clock(ticks: int) -> bytes:

@@ -174,11 +174,19 @@ class SensorAgent:
             self.votes.store_vote(self.version, payload)
         self.fetch(on_done)
 
+    def start_scan(self, on_done: DoneCallback) -> bool:
+        """Call this at a start. Return whether the sensor listens first; `on_done` then follows the sync."""
+        if is_scanning := not self.reporter.list_urgent_gateways() and self.signal.start_scan():
+            self.host.call_after_sync(partial(self._deliver_result, on_done, WakeResult.LISTENED))
+        return is_scanning
+
     def check_signal(self, on_done: DoneCallback) -> None:
         """Call this at `signal.get_check_time_s()`, outside a wake."""
-        release_number = self.models.verified_release_number
+        release_number, wake_s = self.models.verified_release_number, self.next_wake_s
 
         def finish_check(has_listened: bool) -> None:
+            if self.next_wake_s > wake_s:  # A header has spread the fetches after a restart.
+                self.schedule_alarm_report()
             if not has_listened:
                 return self._deliver_result(on_done, WakeResult.LISTENED)
             self._finish_window(on_done, self.models.verified_release_number > release_number)

@@ -4,6 +4,7 @@ In these situations the next wake differs from the given time:
 
 - A batch could start an alarm: soon.
 - A round's broadcast has not arrived: in the sensor's vote slot.
+- A restart in a large district: after up to 40 minutes of listening, or when the signal's header says.
 - A page of the wake-up signal lists the sensor: at the page's time.
 - Vote not `saved`: halfway to the deadline; if it is not even `received`, within a period.
 - Invited before the first scan has ended: when that scan ends.
@@ -53,6 +54,8 @@ class WakeScheduler:
         if self._agent.listener.resume_plan():
             self._agent.schedule_alarm_report()
             return self._sleep_until(self._agent.next_wake_s)
+        if self._agent.start_scan(self._end_wake):
+            return
         self._timer = self._clock.call_later(self._agent.budget.get_required_uptime_s(), self._start_wake)
 
     def stop(self) -> None:

@@ -11,9 +11,8 @@ from maskvote.protocol import broadcasts, signals
 from maskvote.protocol.broadcasts import TICKS_PER_SECOND, Fragment
 from maskvote.protocol.erasure_code import FragmentSet
 from maskvote.protocol.signal_headers import Header, Run, compute_frame_hash, verify_header
-from maskvote.protocol.signals import HeaderPart, Page, Signal
+from maskvote.protocol.signals import HeaderPart, Page, Signal, SignalSettings
 from maskvote.sensor.config import SensorConfig
-from maskvote.sensor.signal_track import SignalTrack
 
 AWAITED_SIGNAL_COUNT = 3  # frames, after a carrier sample
 
@@ -32,14 +31,22 @@ Reception = Generator[Listen, None, _Result]
 
 
 class OccasionReceiver:
-    """Each method yields what to listen to, and returns None or False if that has not arrived."""
+    """Each method yields what to listen to, and returns None or False if that has not arrived.
+
+    A sensor without a clock expects the `occasion` None, and so cannot recognize a replay.
+    """
 
     def __init__(
-        self, config: SensorConfig, cluster_id: bytes, gateway_index: int, track: SignalTrack
+        self,
+        config: SensorConfig,
+        cluster_id: bytes,
+        gateway_index: int,
+        settings: SignalSettings,
+        occasion: int | None,
     ) -> None:
         self._config, self._cluster_id = config, cluster_id
-        self._gateway_index, self._track = gateway_index, track
-        self._header_start_s = 0.0  # The true one is up to a tick later.
+        self._gateway_index, self._settings, self._occasion = gateway_index, settings, occasion
+        self.header_start_s = 0.0  # The true one is up to a tick later.
         self.rejected_count = 0  # of headers
 
     def receive_signal(self, now_s: float) -> Reception[Signal | None]:
@@ -49,10 +56,10 @@ class OccasionReceiver:
             frame = _decode_frame(signals.decode_signal_frame, data)
             if not isinstance(frame, Signal) or frame.gateway_index != self._gateway_index:
                 return False
-            if frame.delay_ticks > self._track.settings.signal_ticks + 1:
+            if frame.delay_ticks > self._settings.signal_ticks + 1:
                 return False
             start_s = end_s - broadcasts.compute_spacing_s(len(data), bits_per_second)
-            self._header_start_s = start_s + frame.delay_ticks / TICKS_PER_SECOND
+            self.header_start_s = start_s + frame.delay_ticks / TICKS_PER_SECOND
             received.append(frame)
             return True
 
@@ -112,17 +119,17 @@ class OccasionReceiver:
     def _plan_listening(
         self, start_ticks: int, duration_ticks: int, handle_frame: Callable[[bytes, float], bool]
     ) -> Listen:
-        start_s = self._header_start_s + start_ticks / TICKS_PER_SECOND
+        start_s = self.header_start_s + start_ticks / TICKS_PER_SECOND
         margin_s = self._config.broadcast_jitter_s + 0.25 / TICKS_PER_SECOND
         end_s = start_s + (duration_ticks + 1) / TICKS_PER_SECOND
         return Listen(start_s - margin_s, end_s + margin_s, handle_frame)
 
     def _verify_parts(self, parts: dict[int, bytes]) -> Header | None:
-        data, key_hash = b"".join(map(parts.__getitem__, sorted(parts))), self._track.settings.key_hash
+        data, key_hash = b"".join(map(parts.__getitem__, sorted(parts))), self._settings.key_hash
         try:
             if len(data) <= signals.MAX_HEADER_BYTES:
                 header = verify_header(data, key_hash, self._cluster_id, self._gateway_index)
-                if header.occasion == self._track.occasion:  # Otherwise it is a replay.
+                if self._occasion in (None, header.occasion):  # Otherwise it is a replay.
                     return header
         except ValueError:
             pass

@@ -8,13 +8,11 @@ import math
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
 from maskvote.protocol import signals
 from maskvote.protocol.broadcasts import TICKS_PER_SECOND, BroadcastObject
-from maskvote.protocol.coap import LISTENING_BYTES
 from maskvote.protocol.erasure_code import FragmentSet
 from maskvote.protocol.sensor_messages import (
     FetchReply,
@@ -24,13 +22,13 @@ from maskvote.protocol.sensor_messages import (
     encode_fetch_request,
 )
 from maskvote.protocol.signal_headers import Header
-from maskvote.runtime.host import Timer
 from maskvote.sensor.broadcast_listener import BroadcastListener
-from maskvote.sensor.broadcast_window import Receiver
-from maskvote.sensor.budget import AirtimeBudget, Reservation
+from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.held_models import HeldModels
 from maskvote.sensor.signal_check import Listen, OccasionReceiver
+from maskvote.sensor.signal_radio import CarrierReceiver, CheckRunner, Sample, Steps
+from maskvote.sensor.signal_scan import MAX_SCAN_MS, SignalScan, save_scan_settings, take_scan
 from maskvote.sensor.signal_track import SignalTrack, convert_ticks
 from maskvote.sensor.state import SensorStore
 from maskvote.sensor.wake_timing import WakeTiming
@@ -43,31 +41,11 @@ PRIMARY_SAMPLE_COUNT, STANDBY_SAMPLE_COUNT, SINGLE_SAMPLE_COUNT = 2, 1, 3
 MAX_LATENESS_MS = 100
 
 
-class CarrierReceiver(Receiver, Protocol):
-    def sample_carrier(self, gateway_index: int, on_result: Callable[[bool], None]) -> None: ...
-
-
-class _Sample(NamedTuple):
-    time_s: float
-
-
-@dataclass(slots=True)
-class _Check:
-    """One occasion in progress. Listening needs `reservation`, and has taken `listening_s` of it."""
-
-    gateway_index: int
-    on_done: Callable[[bool], None]
-    steps: Generator[_Sample | Listen, bool | None, None]
-    reservation: Reservation | None = None
-    listening_s: float = 0.0
-    listening_start_s: float | None = None  # while the radio is on
-    timer: Timer | None = None
-
-
 @dataclass(slots=True)
 class _Gateway:
     """`used_s` is the listening since the regular check `used_check`."""
 
+    section: bytes
     settings_id: bytes
     track: SignalTrack
     used_check: int = -1
@@ -75,19 +53,27 @@ class _Gateway:
     partial_object: tuple[BroadcastObject, FragmentSet] | None = None  # so that neither spoils the other's
 
 
+def _create_gateway(section: bytes, now_ms: int, clock_ms: int) -> _Gateway:
+    """Raise ValueError if the settings' `section` is malformed."""
+    track = SignalTrack(signals.decode_signal_settings(section), now_ms, clock_ms)
+    return _Gateway(section, signals.compute_settings_id(section), track)
+
+
 class SignalListener:
     """It does nothing before `attach_receiver`. Call `start_check` at `get_check_time_s`, outside a wake."""
 
     __slots__ = (
         "_budget",
-        "_check",
         "_cluster_id",
         "_config",
         "_gateways",
+        "_has_scanned",
         "_is_asking",
         "_models",
         "_receiver",
+        "_runner",
         "_savings_starts_s",
+        "_scan",
         "_store",
         "_timing",
         "_windows",
@@ -107,7 +93,9 @@ class SignalListener:
         self._models, self._budget, self._timing, self._windows = models, budget, timing, windows
         self._receiver: CarrierReceiver | None = None
         self._gateways: dict[int, _Gateway] = {}
-        self._check: _Check | None = None
+        self._runner: CheckRunner | None = None
+        self._scan: SignalScan | None = None
+        self._has_scanned = False
         self._savings_starts_s, self._is_asking = dict[int, float](), False
 
     def attach_receiver(self, receiver: CarrierReceiver) -> None:
@@ -116,12 +104,29 @@ class SignalListener:
         self._savings_starts_s = {gateway.index: now_s for gateway in self._config.gateways}
         self._budget.capacity_bytes -= math.ceil(MAX_SAMPLE_SHARE * self._budget.capacity_bytes)
 
+    def start_scan(self) -> bool:
+        """Call this at a start. Return whether the sensor listens first, and if so, set the next wake.
+
+        One that was in the open round fetches at once, so that a restart costs no vote.
+        """
+        timing, now_s = self._timing, self._store.host.duration_clock.get_time_s()
+        if self._receiver is None or (self._models.version.is_training and now_s < timing.deadline_s):
+            return False
+        if (scan := take_scan(self._store, self._config.gateways[0].index, math.floor(1000 * now_s))) is None:
+            return False
+        size_bytes = SAMPLE_BYTES * scan.count_samples()
+        if self._budget.reserve_listening(scan.gateway_index, size_bytes).size_bytes < size_bytes:
+            return False
+        self._scan, self._has_scanned, timing.next_wake_s = scan, True, now_s + MAX_SCAN_MS / 1000
+        return True
+
     def extend_request(self, gateway_index: int, request: FetchRequest, max_size_bytes: int) -> FetchRequest:
         """Ask for the gateway's signal clock, if that fits."""
         if self._receiver is None:
             return request
-        gateway = self._gateways.get(gateway_index)
-        section = {RequestSection.SIGNAL: gateway.settings_id if gateway else b""}
+        self._scan, gateway = None, self._gateways.get(gateway_index)
+        held_id = gateway.settings_id if gateway else signals.SCANNED_SECTION * self._has_scanned
+        section = {RequestSection.SIGNAL: held_id}
         extended = replace(request, sections=request.sections | section)
         self._is_asking = len(encode_fetch_request(extended)) <= max_size_bytes
         return extended if self._is_asking else request
@@ -134,31 +139,32 @@ class SignalListener:
             return
         gateway, now_ms = self._gateways.pop(gateway_index, None), math.floor(1000 * header_time_s)
         if Section.SIGNAL_CLOCK not in reply.sections:  # This gateway sends no signal.
-            return
+            return self._save_settings(gateway_index, None)
         try:
             ticks = signals.decode_signal_clock(reply.sections[Section.SIGNAL_CLOCK])
             clock_ms = convert_ticks(ticks - round(reply.sleep_s * TICKS_PER_SECOND))
             if (section := reply.sections.get(Section.SIGNAL_SETTINGS)) is not None:
-                settings, settings_id = (
-                    signals.decode_signal_settings(section),
-                    signals.compute_settings_id(section),
-                )
-                gateway = _Gateway(settings_id, SignalTrack(settings, now_ms, clock_ms))
+                gateway = _create_gateway(section, now_ms, clock_ms)
         except ValueError:
             self._store.host.counters["rejected_signal_settings"] += 1
             return
         if gateway is not None:
             gateway.track.record_clock(now_ms, clock_ms)
-            self._gateways[gateway_index] = gateway
+            self._gateways[gateway_index], self._has_scanned = gateway, False
+            self._save_settings(gateway_index, gateway.section)
 
     def get_check_time_s(self) -> float:
         """Return the next sample's time on the host's `duration_clock`, or infinity."""
+        if self._scan is not None:
+            return self._scan.next_ms / 1000
         return (
             min((self._list_sample_times_ms(index)[0] for index in self._gateways), default=math.inf) / 1000
         )
 
     def start_check(self, on_done: Callable[[bool], None]) -> None:
         """`on_done` is told whether the sensor has listened, and so has rows to save."""
+        if self._scan is not None:
+            return self._start_steps(self._scan.gateway_index, self._run_scan_step(self._scan), on_done)
         times_ms, index = min((self._list_sample_times_ms(index), index) for index in self._gateways)
         now_s = self._store.host.duration_clock.get_time_s()
         if 1000 * now_s > times_ms[0] + MAX_LATENESS_MS or not self._spend_samples(
@@ -166,14 +172,34 @@ class SignalListener:
         ):
             self._gateways[index].track.skip_occasion(math.floor(1000 * now_s))
             return on_done(False)
-        self._check = _Check(index, on_done, self._run_check(index, times_ms))
-        self._continue_check(self._check, None)
+        self._start_steps(index, self._run_check(index, times_ms), on_done)
 
     def stop(self) -> None:
-        """The reservation of an interrupted check stays charged."""
-        if (check := self._check) is not None:
-            self._stop_radio(check)
-        self._check = None
+        if self._runner is not None:
+            self._runner.stop()
+
+    def _start_steps(self, index: int, steps: Steps[None], on_done: Callable[[bool], None]) -> None:
+        def finish_steps(listening_s: float | None) -> None:
+            self._runner = None
+            if listening_s and index in self._gateways:
+                self._gateways[index].used_s += listening_s
+            on_done(listening_s is not None)
+
+        assert self._receiver is not None
+        arguments = (
+            self._receiver,
+            index,
+            self._config.bits_per_second,
+            partial(self._compute_allowance_s, index),
+        )
+        self._runner = CheckRunner(self._store.host, self._budget, *arguments)
+        self._runner.start(steps, finish_steps)
+
+    def _compute_allowance_s(self, gateway_index: int) -> float:
+        gateway = self._gateways.get(gateway_index)  # A scan has none.
+        if gateway is not None and gateway.used_check != gateway.track.check:
+            gateway.used_check, gateway.used_s = gateway.track.check, 0.0
+        return self._windows.compute_allowance_s() - (gateway.used_s if gateway else 0.0)
 
     def _list_sample_times_ms(self, gateway_index: int) -> list[int]:
         count = PRIMARY_SAMPLE_COUNT if self._is_primary(gateway_index) else STANDBY_SAMPLE_COUNT
@@ -182,6 +208,10 @@ class SignalListener:
 
     def _is_primary(self, gateway_index: int) -> bool:
         return gateway_index == self._config.gateways[0].index
+
+    def _save_settings(self, gateway_index: int, section: bytes | None) -> None:
+        if self._is_primary(gateway_index):
+            save_scan_settings(self._store, gateway_index, section)
 
     def _spend_samples(self, gateway_index: int, sample_count: int, now_s: float) -> bool:
         """The savings are the time since the gateway's entry of `_savings_starts_s`."""
@@ -192,17 +222,9 @@ class SignalListener:
         self._savings_starts_s[gateway_index] = start_s
         return True
 
-    # One occasion
-
-    def _run_check(self, index: int, times_ms: list[int]) -> Generator[_Sample | Listen, bool | None, None]:
+    def _run_check(self, index: int, times_ms: list[int]) -> Steps[None]:
         track, host = self._gateways[index].track, self._store.host
-        receiver, signal = None, None  # The first exists once a sample has found a carrier.
-        for time_ms in times_ms:
-            if (yield _Sample(time_ms / 1000)):
-                receiver = receiver or OccasionReceiver(self._config, self._cluster_id, index, track)
-                signal = yield from receiver.receive_signal(host.duration_clock.get_time_s())
-                if signal is not None:
-                    break
+        receiver, signal = yield from self._find_signal(index, track.settings, track.occasion, times_ms)
         if receiver is None or (signal is not None and signal.news_id == track.news_id):
             return track.record_silence()
         if signal is None:
@@ -211,8 +233,56 @@ class SignalListener:
             return track.record_news(signal.news_id, None)
         header = yield from receiver.receive_header(signal)
         host.counters["rejected_signal_header"] += receiver.rejected_count
+        yield from self._record_header(index, receiver, header)
+
+    def _run_scan_step(self, scan: SignalScan) -> Steps[None]:
+        """A header that spreads the fetches gives the clock, and then counts like that of a check."""
+        host, index, settings = self._store.host, scan.gateway_index, scan.settings
+        times_ms = scan.start_step(math.floor(1000 * host.duration_clock.get_time_s()))
+        receiver, signal = yield from self._find_signal(index, settings, None, times_ms)
+        header = (yield from receiver.receive_header(signal)) if receiver and signal else None
+        if receiver is None or header is None or not header.access_s:
+            if (delay_ms := scan.record_silence(host.get_random_bytes)) is not None:
+                self._scan = None
+                self._timing.advance_wake(delay_ms / 1000)
+            return
+        # The track starts just before the header's occasion, which is thus its first.
+        half_ms, start_ms = (
+            convert_ticks(settings.signal_ticks) // 2,
+            math.floor(1000 * receiver.header_start_s),
+        )
+        occasion_ms = 1000 * settings.interval_s * header.occasion
+        self._scan, gateway = (
+            None,
+            _create_gateway(scan.section, start_ms - 2 * half_ms, occasion_ms - half_ms),
+        )
+        self._gateways[index], gateway.track.occasion = gateway, header.occasion
+        self._timing.spread_wake(header.access_s)
+        self._store.record_event("scan_ended", gateway_index=index)
+        yield from self._record_header(index, receiver, header)
+
+    def _find_signal(
+        self, index: int, settings: signals.SignalSettings, occasion: int | None, times_ms: list[int]
+    ) -> Steps[tuple[OccasionReceiver | None, signals.Signal | None]]:
+        """The receiver is None if no sample has found a carrier."""
+        receiver = None
+        for time_ms in times_ms:
+            if (yield Sample(time_ms / 1000)):
+                receiver = receiver or OccasionReceiver(
+                    self._config, self._cluster_id, index, settings, occasion
+                )
+                if signal := (
+                    yield from receiver.receive_signal(self._store.host.duration_clock.get_time_s())
+                ):
+                    return receiver, signal
+        return receiver, None
+
+    def _record_header(
+        self, index: int, receiver: OccasionReceiver, header: Header | None
+    ) -> Generator[Listen, None, None]:
+        track = self._gateways[index].track
         if header is not None and (yield from self._receive_news(index, receiver, header)):
-            host.counters["signal_news_received"] += 1
+            self._store.host.counters["signal_news_received"] += 1
             return track.record_news(header.news_id, header.due_occasions)
         track.record_failure()
 
@@ -243,79 +313,3 @@ class SignalListener:
         if self._windows.apply_object(fragments):
             self._windows.discard_plan()
         return is_complete
-
-    # The radio
-
-    def _continue_check(self, check: _Check, result: bool | None) -> None:
-        if check is not self._check:
-            return
-        try:
-            step = check.steps.send(result)
-        except StopIteration:
-            return self._finish_check(check)
-        if isinstance(step, _Sample):
-            self._call_at(check, step.time_s, partial(self._take_sample, check))
-        elif check.reservation is None:
-            self._reserve_listening(check)
-            self._store.host.call_after_sync(partial(self._start_reserved, check, step))
-        else:
-            self._call_at(check, step.start_s, partial(self._start_radio, check, step))
-
-    def _call_at(self, check: _Check, time_s: float, callback: Callable[[], None]) -> None:
-        clock = self._store.host.duration_clock
-        if (delay_s := time_s - clock.get_time_s()) <= 0:
-            return callback()
-        check.timer = clock.call_later(delay_s, callback)
-
-    def _take_sample(self, check: _Check) -> None:
-        assert self._receiver is not None
-        self._receiver.sample_carrier(check.gateway_index, partial(self._continue_check, check))
-
-    def _reserve_listening(self, check: _Check) -> None:
-        gateway = self._gateways[check.gateway_index]
-        if gateway.used_check != gateway.track.check:
-            gateway.used_check, gateway.used_s = gateway.track.check, 0.0
-        allowance_s = self._windows.compute_allowance_s() - gateway.used_s
-        size_bytes = int(allowance_s * self._config.bits_per_second / 8)
-        check.reservation = self._budget.reserve_listening(check.gateway_index, size_bytes)
-
-    def _start_reserved(self, check: _Check, step: Listen) -> None:
-        """The first step waits for a signal frame, so the sync's duration only shifts it."""
-        if check is self._check:
-            now_s = self._store.host.duration_clock.get_time_s()
-            self._start_radio(check, step._replace(end_s=now_s + step.end_s - step.start_s))
-
-    def _start_radio(self, check: _Check, step: Listen) -> None:
-        assert self._receiver is not None and check.reservation is not None
-        clock, byte_s = self._store.host.duration_clock, 8 / self._config.bits_per_second
-        limit_s = (check.reservation.size_bytes - LISTENING_BYTES) * byte_s - check.listening_s
-        if (duration_s := min(step.end_s - clock.get_time_s(), limit_s)) <= 0:
-            return self._continue_check(check, None)
-
-        def end_step() -> None:
-            self._stop_radio(check)
-            self._continue_check(check, None)
-
-        check.listening_s += LISTENING_BYTES * byte_s
-        check.listening_start_s, check.timer = clock.get_time_s(), clock.call_later(duration_s, end_step)
-        self._receiver.start_listening(
-            check.gateway_index,
-            lambda data: end_step() if step.handle_frame(data, clock.get_time_s()) else None,
-        )
-
-    def _stop_radio(self, check: _Check) -> None:
-        assert self._receiver is not None
-        if check.timer is not None:
-            check.timer.cancel()
-        if check.listening_start_s is not None:
-            self._receiver.stop_listening()
-            check.listening_s += self._store.host.duration_clock.get_time_s() - check.listening_start_s
-        check.timer = check.listening_start_s = None
-
-    def _finish_check(self, check: _Check) -> None:
-        self._check = None
-        if check.reservation is not None:
-            self._gateways[check.gateway_index].used_s += check.listening_s
-            used_bytes = math.ceil(check.listening_s * self._config.bits_per_second / 8)
-            self._budget.settle_listening(check.reservation, used_bytes)
-        check.on_done(check.reservation is not None)

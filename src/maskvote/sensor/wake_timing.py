@@ -153,6 +153,11 @@ class WakeTiming:
     def advance_wake(self, delay_s: float) -> None:
         self.next_wake_s = min(self.next_wake_s, self._host.duration_clock.get_time_s() + delay_s)
 
+    def spread_wake(self, duration_s: float) -> None:
+        """Move the next wake to a random time within `duration_s`, and within half of the longest sleep."""
+        delay_s = min(duration_s, self.max_sleep_s / 2) * self._draw_share()
+        self.next_wake_s = self._host.duration_clock.get_time_s() + delay_s
+
     def schedule_paged_wake(self, time_s: float) -> None:
         """Advance the next wake to `time_s`, and repeat it each period if it fails, as for any vote."""
         if time_s < self.next_wake_s:

@@ -4,7 +4,17 @@ import math
 from functools import lru_cache
 from typing import NamedTuple
 
-from maskvote.training.plan_radio import CREDIT_LIFETIME_S, ROLLOUT_OCCUPANCY, RadioSettings
+from maskvote.training.plan_radio import (
+    CHALLENGE_BYTES,
+    CREDIT_LIFETIME_S,
+    FIRST_CONTACT_OCCUPANCY,
+    MAX_POLL_INTERVAL_S,
+    POLL_BYTES,
+    POLL_REPLY_BYTES,
+    ROLLOUT_OCCUPANCY,
+    SESSION_BYTES,
+    RadioSettings,
+)
 
 # A calibrated sensor needs one group of samples for 22 h. A signal also has room for this many frames.
 SIGNAL_DURATION_S, MIN_SIGNAL_FRAME_COUNT, SIGNAL_FRAME_BYTES = 3.0, 36, 60
@@ -19,6 +29,8 @@ AWAITED_OCCASION_COUNT = 7
 NEWS_DELAY_S = 10.0  # from a command to the gateways, at most an occasion interval
 # Sensors that poll miss a short wait, which raises the attackers' share of the votes by this fraction.
 MAX_POLLER_SHARE = 0.02
+# Restarted sensors listen first if their gateway needs this long for all. The margin leaves room for votes.
+MIN_ACCESS_S, ACCESS_MARGIN = 1800, 1.25
 
 
 class SignalPlan(NamedTuple):
@@ -53,6 +65,16 @@ def plan_signal(radio: RadioSettings | None) -> SignalPlan | None:
     if check_length < MIN_CHECK_LENGTH or airtime_s > max_airtime_s:
         return None
     return SignalPlan(interval_s, check_length, signal_s, max_airtime_s)
+
+
+def compute_access_s(radio: RadioSettings, sensor_count: int) -> int:
+    """Return the time over which so many restarted sensors must spread their fetches, or 0 if it is short."""
+    airtime_s, downlink_s = (
+        8 * size_bytes / radio.bits_per_second
+        for size_bytes in (SESSION_BYTES + POLL_BYTES, CHALLENGE_BYTES + POLL_REPLY_BYTES)
+    )
+    access_s = sensor_count * radio.compute_spacing_s(airtime_s, downlink_s, FIRST_CONTACT_OCCUPANCY)
+    return round(min(ACCESS_MARGIN * access_s, MAX_POLL_INTERVAL_S)) if access_s >= MIN_ACCESS_S else 0
 
 
 def compute_wake_wait_s(

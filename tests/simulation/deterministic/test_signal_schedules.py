@@ -41,6 +41,7 @@ class SignalSchedule(IdleSchedule):
         ]
         cluster.radio.loss_rate = 0.0
         cluster.scheduler.run_for(1.2 * POLL_INTERVAL_S)
+        cluster.radio.send_datagram = lambda *_: None  # No poll can deliver it.
         number = cluster.log.release_number
         self._actions.operator.submit_command(commands.RollBack(0))
         cluster.wait_until(lambda: "no rollback" if cluster.log.release_number == number else None, 30)
