@@ -49,9 +49,18 @@ The first guess, tight slots, was wrong. A vote of nine frames loses one in 60% 
 A sensor that is out during one round of 90 s is out during the next with probability 0.67, against 0.49 at 210 s. With two rounds per invitation, the attackers' share would rise from 12.2 to about 14% (C). Invitations therefore last one round longer
 below 150 s. The cost: attackers who save their votes for one round can cast 29% of it, not 22% (C), and none of the two before.
 
+In process, on `metro.toml` with `field`, seed 6001 and outages that span rounds, these are the releases' accuracy and recall at 1%. One seed has a noise of about 0.3 points. No attack there saves its votes.
+
+| Recipe | Attack | Downloads | Broadcasts |
+|---|---|---|---|
+| `teacher` | `hide_pooled` | 93.1 / 69 | 93.1 / 69 |
+| `teacher` | `preserve_errors`, on the labelled sensors | 91.8 / 67 | 92.4 / 69 |
+| `self_training` | `hide_pooled` | 93.2 / 71 | 93.2 / 73 |
+
 ## What failed
 
 - The object was first coded as for a sensor that holds version 0, which sets the flag for the held version. Every second-time voter then rejected it.
+- The outcome of a sensor's previous vote was settled when the reply came, and the announcing reply has no version. A pending outcome was then overwritten by the next vote's. It is now settled again when the broadcast arrives.
 - Listening had the 40% of the budget that release windows have. A sensor with several votes in an hour then missed the broadcast and downloaded, which the ledger charges twice. It now has a download's share.
 
 ## Not built

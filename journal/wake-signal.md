@@ -39,8 +39,22 @@ The figures are from a separate event simulation of `metro.toml`, without crypto
 - **Signalling only from the latest due time on.** Delayed rounds move that time, and sensors that held the earlier one found silence. In a fleet of 3,000, the last sensors then waited 1.1 h for their next check.
 - **The same phase for windows and occasions.** With equal intervals, every window of a gateway would meet an occasion. Windows now keep a third of the common divisor away.
 
+## After a power cut
+
+Every sensor fetches when it starts. When a district of 25,000 restarted at once, the fetches collided, and 99% had a reply only after 8.5 h in the event simulation.
+
+| Option | Result |
+|---|---|
+| Every restart waits for a random part of the district's first-contact time | It ends the collisions, but a sensor is unreachable for up to 5.4 h, also after a single restart |
+| The gateway signals when it sees many collisions | A gateway on UDP sees none |
+| **Scan first, and fetch with a doubling probability; ten such fetches start the signal** | Chosen. A single restart costs 8 to 15 minutes and under 1 s of samples (C), and only in districts from 2,300 sensors on |
+
+Measured with `maskvote load-test`, seed 6001, two districts of 25,000, 10% loss, outages of 190 s for 40% of the time, and a power cut in round 3: half of the sensors had a reply or a header after 0.03 h, 90% after 0.14 h and 99% after 0.40 h.
+About 400 of them had fetched by then. The times came from a temporary hook in the simulated sensor, since the history does not record headers.
+
 ## Not built
 
+- A sensor's very first start has no scan, so a first schedule still waits for the first contacts. It would need the signal key's hash in the bundle, and pages for the labels.
 - A stage does not page its sample, so stages take as long as before.
 - The signal carries a release coded against version 0, never against the held one. That would save about 0.2 s per later release.
 - A sensor learns its standby's clock only at its first cross-check, a day after a start. Until then, a dead primary leaves it with its poll.

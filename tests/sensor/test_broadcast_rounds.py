@@ -40,7 +40,8 @@ class RoundNetwork(SignalNetwork):
         for index in self.roster:
             agent = self.boot_sensor(index)
             agent.rounds.receiver = CarrierReceiver(self) if can_listen(index) else None
-            WakeScheduler(agent, lambda _: self.create_payload()).start()
+            agent.scheduler = WakeScheduler(agent, lambda _: self.create_payload())
+            agent.scheduler.start()
         self.clock.advance_time(PERIOD_S - 1)
         for limiter, radio in zip(limiters, radios, strict=True):
             limiter.set_radio(radio)
@@ -96,6 +97,22 @@ def test_a_voter_that_holds_an_earlier_version_decodes_the_broadcast():
     network.count_votes(10)
     assert max(agent.host.counters["rounds_received"] for agent in network.agents.values()) >= 2
     assert not network.count_events("rounds_missed")
+
+
+def test_an_uncounted_vote_keeps_its_outcome_when_the_next_version_comes_by_broadcast():
+    network = RoundNetwork(sensor_count=90)
+    network.start_voters()
+    network.commit_delay_s = 3 * PERIOD_S  # of the uncounted votes' log entry
+    network.clock.advance_time(network.version.deadline_s - network.clock.time_s)
+    round_number, voters = network.version.number + 1, set(network.list_voters())
+    network.commit_round(counted=[], changed_share=1.0)
+    for agent in map(network.agents.get, voters):  # They are still invited.
+        agent.timing.advance_wake(0.1 * PERIOD_S)
+        agent.scheduler.restart_timer()
+    network.count_votes(8)
+    network.clock.advance_time(12 * 3600)
+    outcomes = [item for item in network.events["vote_outcome"] if item["round_number"] == round_number]
+    assert len(voters) >= 5 and {item["sensor_index"] for item in outcomes} == voters
 
 
 def test_a_gateway_with_few_voters_and_a_cluster_without_the_setting_keep_downloads():

@@ -7,7 +7,7 @@ from functools import partial
 from maskvote.protocol.releases import Release
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section, Vote
 from maskvote.protocol.versions import Version
-from maskvote.protocol.votes import VoteStatus
+from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
 from maskvote.sensor.broadcast_listener import BroadcastListener
 from maskvote.sensor.budget import AirtimeBudget
@@ -155,6 +155,8 @@ class SensorAgent:
         def apply_sections(gateway_index: int, sections: dict[Section, bytes] | None) -> None:
             held = FetchRequest(self.models.base.number, held_release=self.models.verified_release_number)
             is_received = sections is not None and self._fetcher.apply_models(gateway_index, held, sections)
+            if is_received:  # A round that is still acknowledged was pending in the announcing reply.
+                self.votes.record_outcome(Outcome.PENDING, self.version.number)
             self.host.counters["rounds_received" if is_received else "rounds_missed"] += 1
             result = (
                 WakeResult.VOTE_NEEDED if is_received and self.version.is_training else WakeResult.LISTENED

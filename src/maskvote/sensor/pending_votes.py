@@ -74,11 +74,16 @@ class PendingVotes:
             self._settle_unlogged_vote(record.unlogged_rounds[0], reply.unlogged_outcome)
         else:
             self.rotate_unlogged_rounds()
-        round_number, is_pending = record.acknowledged_round, reply.outcome is Outcome.PENDING
+        self.record_outcome(reply.outcome, version_number)
+
+    def record_outcome(self, outcome: Outcome, version_number: int) -> None:
+        """`outcome` is the last reply's. Call this again if `version_number` has arrived after that reply."""
+        record = self.record
+        round_number, is_pending = record.acknowledged_round, outcome is Outcome.PENDING
         if not round_number or (is_pending and round_number > version_number):
             return
         if not is_pending:
-            self._store.record_event("vote_outcome", round_number=round_number, outcome=reply.outcome)
+            self._store.record_event("vote_outcome", round_number=round_number, outcome=outcome)
         else:
             record.unlogged_rounds.append(round_number)
             if len(record.unlogged_rounds) > MAX_ROTATED_VOTE_COUNT:
