@@ -2,7 +2,8 @@ PYTHON ?= python3
 BIN := .venv/bin
 # The system's certificate store lets uv work behind the same proxies as pip.
 UV_SYNC := $(BIN)/uv sync --frozen --inexact --compile-bytecode --system-certs --python $(BIN)/python
-PYTEST_OPTIONS := --numprocesses logical --maxprocesses 16 --dist worksteal
+# nproc follows the CPU affinity, which xdist's own count ignores.
+PYTEST_OPTIONS := --numprocesses $(shell nproc 2>/dev/null || echo logical) --maxprocesses 16 --dist worksteal
 MINIMUMS := build/minimums
 WHEEL := build/wheel
 # Together these call every dependency.
