@@ -15,7 +15,7 @@ from maskvote.cloud.commands.apply import (
     build_command_parts,
     build_command_record,
 )
-from maskvote.cloud.commands.fleet import get_sensor_indexes, prepare_sensor_indexes
+from maskvote.cloud.commands.fleet import get_sensor_indexes, prepare_sensor_indexes, refuse_ambiguous_sensors
 from maskvote.cloud.commands.import_rebase import PreparedImport, prepare_import, rebase_import
 from maskvote.cloud.commands.label_import import (
     apply_date_limits,
@@ -99,6 +99,8 @@ class CommandPreparer:
         """The caller commits inside the context. Imports take turns, since each invalidates the others."""
         decoded = await self._decode_command(body, operator)
         if decoded.label_rows is not None:
+            await prepare_sensor_indexes(self._state)
+            refuse_ambiguous_sensors(self._state, decoded.label_rows["sensor"])
             apply_date_limits(self._state, decoded.label_rows, now_s)
         async with nullcontext() if decoded.label_rows is None else self._import_lock:
             # A client that timed out during the preparation would do so again on each retry.

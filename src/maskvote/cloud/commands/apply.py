@@ -78,8 +78,6 @@ def build_command_change(
         )
     if not operations.is_authorized(operator):
         raise InputError(f"the credential of operator {operator.name!r} is revoked")
-    if isinstance(request.command, commands.ImportLabels | commands.UpdateSensors):
-        fleet_commands.refuse_ambiguous_names(state, request.command.sensors)
     parts = prepared.build_parts(state) if prepared else build_command_parts(state, anchor, request.command)
     # A dispatcher's labels change only the strata, which can wait for the next version.
     is_dispatch = isinstance(request.command, commands.DispatchCommand)
@@ -211,6 +209,7 @@ def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: comma
             return fleet_commands.enroll_sensors(state, command) | _add_sites(state, command)
         case commands.UpdateSensors():
             sensors = fleet_commands.find_sensors(state, command.sensors)
+            fleet_commands.refuse_ambiguous_sensors(state, sensors)
             return {**get_sites(state).build_parts(sensors, command.sites)}
         case commands.DispatchCommand():
             raise TypeError("the log lacks the alarms, so a DispatchCommand needs a PreparedCommand")

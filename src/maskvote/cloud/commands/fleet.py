@@ -44,17 +44,15 @@ def find_sensors(state: ClusterState, names: Sequence[str]) -> NDArray[np.int64]
     return find_indexes(indexes, names, "sensor", len(state.sensor_names))
 
 
-def refuse_ambiguous_names(state: ClusterState, names: Sequence[str]) -> None:
+def refuse_ambiguous_sensors(state: ClusterState, sensors: NDArray[np.integer]) -> None:
     """A file's IDs arrive normalized, so a row may mean another active sensor than the one that it names."""
-    indexes, variants = get_sensor_indexes(state), state.name_table.index.variants
-    for key in variants.keys() & map(str.casefold, names) if variants else ():
-        others = sorted(variants[key] - {indexes.get(key)})
-        if active := [
-            state.sensor_names[index] for index in others if not state.next_fleet.get_revoked()[index]
-        ]:
+    indexes, is_revoked = get_sensor_indexes(state), state.next_fleet.get_revoked()
+    for key, variants in state.name_table.index.variants.items():
+        others = [index for index in sorted(variants) if index != indexes.get(key) and not is_revoked[index]]
+        if others and key in indexes and indexes[key] in sensors:
             raise InputError(
-                f"sensor {key!r} could also be {active!a}, which an earlier release has enrolled too; "
-                "revoke that spelling with `maskvote sensors revoke`, or omit these rows"
+                f"sensor {key!r} could also be {state.sensor_names[others[0]]!a}, which an earlier release "
+                "has enrolled too; revoke that spelling with `maskvote sensors revoke`, or omit these rows"
             )
 
 

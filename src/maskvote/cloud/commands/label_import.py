@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.commands.fleet import find_indexes, get_sensor_indexes
+from maskvote.cloud.commands.fleet import find_indexes, get_sensor_indexes, refuse_ambiguous_sensors
 from maskvote.cloud.field.closure_labels import CLOSURE_LABELS_PART, read_closure_labels, record_import
 from maskvote.cloud.field.tables import LABELS, get_calendar
 from maskvote.cloud.state.cluster_state import ClusterState
@@ -45,6 +45,7 @@ class ResolvedImport(NamedTuple):
 
 def import_labels(state: ClusterState, command: ImportLabels) -> dict[str, object]:
     rows = build_label_rows(command, get_sensor_indexes(state))
+    refuse_ambiguous_sensors(state, rows["sensor"])
     return build_import_parts(state, resolve_import(state, rows, state.sensor_names))
 
 
