@@ -55,9 +55,10 @@ def test_a_district_that_restarts_spreads_its_fetches_and_gets_a_rollback_meanwh
     network.roll_back()
     network.clock.advance_time(60 + 2 * OCCASION_S)
     assert all(agent.release == network.release for agent in agents)
-    network.clock.advance_time(ACCESS_S)
+    network.clock.advance_time(2400 + ACCESS_S)
     times_s = list_first_fetches_s(network, start_s)
-    assert len(times_s) == 300 and 0.3 * ACCESS_S < np.median(times_s) < 0.6 * ACCESS_S
+    assert not np.any((times_s > 6 * OCCASION_S) & (times_s < 2400))  # The signal takes that airtime.
+    assert len(times_s) == 300 and 0.3 * ACCESS_S < np.median(times_s) - 2400 < 0.6 * ACCESS_S
 
 
 def test_a_release_during_the_power_cut_arrives_with_the_header_however_old():

@@ -15,12 +15,12 @@ from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchRequest, Request
 from maskvote.protocol.signal_headers import derive_signal_key
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
-from maskvote.training.plan_signal import SignalPlan
+from maskvote.training.plan_signal import ACCESS_MARGIN, SignalPlan
 
 SIGNAL_TABLE = "signal_news"
 # So many restarts in one occasion interval start the signal for the first time. Tampered sensors can claim
 # them, so it is not repeated within the second.
-MIN_RESTART_COUNT, RESTART_NEWS_S, MIN_RESTART_GAP_S = 10, 3600, 6 * 3600
+MIN_RESTART_COUNT, RESTART_NEWS_S, MIN_RESTART_GAP_S = 10, 2400, 6 * 3600
 UNKNOWN_LIFETIME_S = 2 * MAX_SLEEP_S  # A working sensor fetches from each of its gateways within this time.
 
 
@@ -131,7 +131,9 @@ class SignalNews:
         )
         ticks = math.floor(plan.signal_s * TICKS_PER_SECOND)
         # In a scan's first interval, as many sensors fetch as the channel carries.
-        scan_length = min((self.access_s // plan.interval_s).bit_length(), signals.MAX_SCAN_LENGTH)
+        scan_length = min(
+            int(self.access_s / ACCESS_MARGIN / plan.interval_s).bit_length(), signals.MAX_SCAN_LENGTH
+        )
         return signals.SignalSettings(
             self._key_hash, plan.interval_s, plan.check_length, phase, ticks, scan_length
         )

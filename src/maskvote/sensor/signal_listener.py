@@ -257,7 +257,7 @@ class SignalListener:
             _create_gateway(scan.section, start_ms - 2 * half_ms, occasion_ms - half_ms),
         )
         self._gateways[index], gateway.track.occasion = gateway, header.occasion
-        self._timing.spread_wake(header.access_s)
+        self._timing.spread_wake(MAX_SCAN_MS / 1000, header.access_s)  # The signal has ended by then.
         self._store.record_event("scan_ended", gateway_index=index)
         yield from self._record_header(index, receiver, header)
 

@@ -153,9 +153,10 @@ class WakeTiming:
     def advance_wake(self, delay_s: float) -> None:
         self.next_wake_s = min(self.next_wake_s, self._host.duration_clock.get_time_s() + delay_s)
 
-    def spread_wake(self, duration_s: float) -> None:
-        """Move the next wake to a random time within `duration_s`, and within half of the longest sleep."""
-        delay_s = min(duration_s, self.max_sleep_s / 2) * self._draw_share()
+    def spread_wake(self, start_s: float, duration_s: float) -> None:
+        """Move the next wake to a random time in `duration_s` from `start_s` on, within the longest sleep."""
+        start_s = min(start_s, self.max_sleep_s / 2)
+        delay_s = start_s + min(duration_s, self.max_sleep_s - start_s) * self._draw_share()
         self.next_wake_s = self._host.duration_clock.get_time_s() + delay_s
 
     def schedule_paged_wake(self, time_s: float) -> None:

@@ -29,8 +29,8 @@ AWAITED_OCCASION_COUNT = 7
 NEWS_DELAY_S = 10.0  # from a command to the gateways, at most an occasion interval
 # Sensors that poll miss a short wait, which raises the attackers' share of the votes by this fraction.
 MAX_POLLER_SHARE = 0.02
-# Restarted sensors listen first if their gateway needs this long for all. The margin leaves room for votes.
-MIN_ACCESS_S, ACCESS_MARGIN = 1800, 1.25
+# Restarted sensors listen first if their gateway needs this long for all. The margin is left for votes.
+MIN_ACCESS_S, ACCESS_MARGIN = 1800, 2.5
 
 
 class SignalPlan(NamedTuple):
