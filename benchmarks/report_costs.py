@@ -123,6 +123,7 @@ def measure_workload(directory, recorder, has_labels, sensor_count, seed):
         admission.store_upload(
             prepared, *authenticate_uploads([prepared.keyed], admission.tokens.get_key_set())
         )
+        records.announce_added_blocks()
         merge_s = measure_cpu_s(host, records.merge_due_reports, sensor_count)
         derivation_s = measure_cpu_s(host, deriver.update_sensor, sensor_count)
         digest = compute_digest(node)

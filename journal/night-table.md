@@ -34,3 +34,37 @@ These are CPU seconds for 2,000,000 sensors, from one run on a shared machine. T
 | Read 49 nights of scores, in slices of 65,536 sensors | 0.07 |
 | Read 14 nights of levels | 0.20 |
 | Write 91 nights of one sensor | 0.00007 |
+
+## On a cloud node
+
+Each derivation replaces its sensor's cells. The store has them in rows of 32 sensors, written in the transaction of the summaries, since deriving them again takes as long as a whole replay. A sweep finds each sensor whose
+table lacks its summary's latest night, and queues it last. That one rule fills the table after an upgrade, and repairs a damaged row. Levels are not stored yet.
+
+## Previews
+
+With segments alone, a node stored a backlog in seconds and then needed 4 ms for each sensor. The nights had to reach the table without their records.
+
+| Option | Result |
+|---|---|
+| Decode and date by column, in NumPy | A prototype took 6 µs per report, but only for stamped clips of one boot. It needs a second decoder and a second rule for dates, and each further case needs state per sensor |
+| Keep each sensor's last anchors, and analyze only the tail of its record | It is as exact as the record only if the tail has every anchor that matters, which depends on the fault. Not built |
+| **Date each report by its own anchors, with the record's code, and derive the record later** | 21 µs per report in a worker, beside 16 µs for its MAC and block. There is one rule, and a wrong preview lasts only until the sensor's turn |
+
+A preview changes no alarm, checkpoint or label. A sensor whose nights could change one is derived at once, as before. So the gain is in latency: every record is still merged each day, and that takes as long as it did.
+Delaying that merge for days needs nodes that compare segments, which belongs to [the last step](report-segments.md#the-design).
+
+These are the quiet reports of 60 [random histories](random-clock-histories.md) of clock faults in each mode, seeds 0 to 59. `python -m tests.field.random_histories` counts them.
+
+| Recorder | Reports | Previewed | Previews whose nights the record later changed |
+|---|---|---|---|
+| Plain files | 505 | 297 | 0 |
+| Stamps | 524 | 483 | 0 |
+| Stamps, and no power between wakes | 933 | 738 | 0 |
+
+Four versions failed in `benchmarks.report_storm replay`, in which 2% of the sensors need their records:
+
+- Only quiet nights were previewed. The fleet's rule had fallen to 1.2 deviations above the mean, which a tenth of the nights exceed. Three such nights among the last six still caught a tenth of the sensors in two days.
+  Now only a run of three counts, which is the least that the rule needs.
+- Only the uploads that went to a worker were previewed. The others' sensors loaded the event loop, so the gateways' windows stayed small, so more uploads stayed on the event loop.
+- Nothing was previewed before the node had its peers' alarms. In those seconds it stored the first reports of up to a quarter of the fleet.
+- Each upload was applied alone, for about a millisecond of NumPy calls. A saturated node has small uploads, so that took a quarter of its time. A step's uploads are now applied together, for a tenth.

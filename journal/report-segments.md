@@ -10,7 +10,7 @@ The aim is 30,000 to 200,000 reports a second, stored and evaluated. Nothing tha
 | Layer | Holds | Cost | State |
 |---|---|---|---|
 | Segments | Each upload as it was admitted, until its reports are merged | The report's size | Built |
-| [Night table](night-table.md) | 91 nights of every sensor, for the rules and the operators | One cell per night | See there |
+| [Night table](night-table.md) | 91 nights of every sensor, for the rules and the operators | One cell per night | Built, with previews |
 | Records | Each sensor's facts, from which all else can be derived again | The record's size, in the background | As before |
 
 Records stay the authority, and the nodes still compare them, so there is one rule for dates and one for alarms. What changes is who waits for them: only a sensor with a loud night, an alarm or labels.

@@ -148,6 +148,12 @@ class Cluster:
                 os.killpg(process.pid, signal.SIGKILL)
             process.wait()
 
+    def require_processes(self, *names):
+        for name in names:
+            if (status := self.processes[name].poll()) is not None:
+                log = (self.directory / f"{name}.log").read_text()
+                raise RuntimeError(f"{name} has exited with {status}: {log[-3000:]}")
+
     def record_peak_sizes(self):
         for name, process in self.processes.items():
             with suppress(OSError, TypeError):

@@ -66,6 +66,9 @@ def run_scenario(cluster, options):
         observers.create_shared_array(options.sensors),
         observers.start_event_reader(cluster),
     )
+    wait_until(
+        lambda: all(read_meter(cluster, name)[-1]["has_rule"] for name in CLOUD_NAMES), 300, "a rule", 0.2
+    )
     order, start_s = generator.permutation(new).tolist(), time.monotonic()
     reporter = fork_process(radio.run_reporters, cluster, order, NEW_LEAKS_PER_SECOND, 1, 0, receipts_s)
     for _ in range(options.power_losses):
@@ -76,6 +79,7 @@ def run_scenario(cluster, options):
     while time.monotonic() < start_s + (options.timeout_s or TIMEOUT_S):
         time.sleep(STATUS_INTERVAL_S)
         cluster.record_peak_sizes()
+        cluster.require_processes(*cluster.client_ports)
         lines = [read_meter(cluster, name)[-1] for name in CLOUD_NAMES]
         stored, evaluated = ([line[key] for line in lines] for key in ("stored", "evaluated"))
         delays_s = observers.compute_delays_s(receipts_s, listed_s, new)

@@ -13,7 +13,7 @@ import numpy as np
 
 from benchmarks.report_storm.cluster import CLOUD_NAMES, map_in_processes, print_progress, query_store
 from benchmarks.report_storm.fleet import HISTORY_DAY_COUNT, JOURNAL_ID, QUIET_BIN, TEMPLATE_COUNT, Profile
-from maskvote.cloud.field import summaries
+from maskvote.cloud.field import stored_nights, summaries
 from maskvote.cloud.reports import record_codec
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.contacts import CONTACT_TABLE, SENSORS_PER_KEY
@@ -22,6 +22,7 @@ from maskvote.cloud.reports.segment_blocks import decode_blocks, decode_entries
 from maskvote.cloud.reports.segment_log import SEGMENT_TABLE, SegmentRow
 from maskvote.cloud.reports.uploads import CURSOR_TABLE
 from maskvote.field.night_calendar import DAY_S, HOUR_S
+from maskvote.field.night_table import NightWindow
 from maskvote.field.nights import HISTORY_NIGHT_COUNT
 from maskvote.gateway import report_queue
 from maskvote.protocol import reports
@@ -152,6 +153,22 @@ def _build_summaries(fleet, age):
     return rows
 
 
+def _preload_nights(store, fleet, age):
+    ages = range(HISTORY_DAY_COUNT, age - 1, -1)
+
+    @cache
+    def list_score_bins(profile):
+        return [fleet.build_report(profile, night_age).report.batches[0].score_bin for night_age in ages]
+
+    for key, start in enumerate(range(0, fleet.sensor_count, stored_nights.SENSORS_PER_KEY)):
+        score_bins = np.zeros((stored_nights.SENSORS_PER_KEY, len(ages)), np.uint8)
+        for offset, sensor in enumerate(range(start, fleet.sensor_count)[: len(score_bins)]):
+            score_bins[offset] = list_score_bins(fleet.get_profile(sensor))
+        zeros = np.zeros(score_bins.shape, np.uint32)
+        window = NightWindow([fleet.today - night_age for night_age in ages], score_bins, zeros > 0, zeros)
+        store.put(stored_nights.NIGHT_TABLE, key, stored_nights.encode_chunk(window))
+
+
 def _preload_cloud(fleet, age, queue_ages, directory):
     encode_record = cache(partial(fleet.encode_record, ages=range(HISTORY_DAY_COUNT, age - 1, -1)))
     full_record, sensors = fleet.encode_full_record(), np.arange(fleet.sensor_count)
@@ -168,6 +185,7 @@ def _preload_cloud(fleet, age, queue_ages, directory):
         ):
             for key, start in enumerate(range(0, len(rows), count)):
                 store.put(table, key, rows[start:][:count].tobytes().ljust(count * rows.itemsize, b"\0"))
+        _preload_nights(store, fleet, age)
         for gateway in range(fleet.gateway_count):
             counts = [len(_list_queued_reports(fleet, gateway, parity)) for parity in (0, 1)]
             sequence = sum(counts[queue_age % 2] for queue_age in queue_ages if queue_age >= age)

@@ -24,6 +24,7 @@ import pytest
 from maskvote.cloud.state import commands
 from maskvote.sensor.clip_import import import_clips
 from tests.field.file_operations import apply_random_operations
+from tests.field.preview_checks import PreviewRecorder
 from tests.field.recording_sensor import HOUR_S, INSTALLATION_HOUR, RecordingSensor
 from tests.field.test_forged_time import start_lying
 
@@ -152,11 +153,14 @@ def check_history(sensor, seed, mode, is_leak_continued, changes_files=False):
     if is_leak_continued:
         first_hour = min(hour for hour, letter in history.clips.items() if letter == "L")
         history.clips = {hour: "QL"[hour >= first_hour] for hour in history.clips}
-    run_history(sensor, history, mode, rng, random.Random(f"files {seed}") if changes_files else None)
+    with pytest.MonkeyPatch.context() as patch:
+        recorder = PreviewRecorder(patch)
+        run_history(sensor, history, mode, rng, random.Random(f"files {seed}") if changes_files else None)
     states = sensor.list_states()
     if is_leak_continued:
         return {"missed_leaks": states[-1:] != ["LEAK"]}
     result = {"histories": 1, "wrong_lists": states != ["LEAK", "CLEAR"] * history.has_leak, "states": states}
+    result |= recorder.compare_with_record(sensor.cluster.clouds[0].node)
     if changes_files:
         count = sum(not name.startswith("old") for name in sensor.process._history.clips.names)
         can_lose_clips = mode == "generated" and history.storage == "ring"  # It overwrites them in an outage.

@@ -62,6 +62,22 @@ def test_reads_equal_those_of_a_dictionary(seed, release_count):
         assert table.list_nights() == retained
 
 
+@pytest.mark.parametrize("release_count", [3, 1000])
+def test_a_window_and_single_cells_equal_the_written_cells(release_count):
+    generator, table, copy = np.random.default_rng(1), NightTable(5), NightTable(5)
+    nights = range(FIRST_NIGHT, FIRST_NIGHT + 120)
+    for _ in range(40):
+        table.write_cells(create_random_cells(generator, 5, nights, release_count, False))
+    copy.write_cells(create_random_cells(generator, 5, nights[-9:], release_count, True))
+    for sensors in (np.array([3, 0]), np.array([1, 2, 4])):
+        copy.replace_sensors(sensors, table.read_window(nights, sensors))
+    expected = read_cells(table, nights, slice(None))
+    assert read_cells(copy, nights, slice(None)).tolist() == expected.tolist()
+    sensors, offsets = generator.integers(0, 5, 200), generator.integers(0, len(nights), 200)
+    cells = copy.read_cells(sensors, FIRST_NIGHT + offsets)
+    assert np.column_stack(cells[2:5]).tolist() == expected[sensors, offsets, :3].tolist()
+
+
 def test_a_night_in_the_far_future_expires_one_night():
     table, numbers = NightTable(1), range(FIRST_NIGHT, FIRST_NIGHT + RETAINED_NIGHT_COUNT)
     table.write_cells(build_night_cells({0: [Night(0, 100, False, number) for number in numbers]}))

@@ -64,8 +64,8 @@ def test_a_backlog_fills_the_window_unless_the_cloud_node_is_old(cluster, cloud_
 
 def test_the_window_stays_small_while_a_cloud_node_is_saturated(cluster):
     host = cluster.clouds[0].host
-    host.background_workers, flights = [InlineWorker(host.clock, 1.5)], record_flights(cluster)
-    wait_for_backlog(cluster, 90)
+    host.background_workers, flights = [InlineWorker(host.clock, 5.0)], record_flights(cluster)
+    wait_for_backlog(cluster, 200)
     assert max(map(sum, flights)) <= 64
 
 

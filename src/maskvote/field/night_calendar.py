@@ -58,6 +58,10 @@ class NightCalendar:
         local_time = datetime.fromtimestamp(time_s, self.zone)
         return local_time.toordinal() - _EPOCH.toordinal() + (local_time.hour >= NIGHT_END_HOUR)
 
+    def get_bounds_s(self, night: int) -> tuple[int, int]:
+        """Return the start of `night`, and that of the next one."""
+        return self.get_time_s(night - 1, NIGHT_END_HOUR), self.get_time_s(night, NIGHT_END_HOUR)
+
     def _compute_time_s(self, day: int, hour: int) -> int:
         """Return the Unix time of a local hour."""
         return int((_EPOCH + timedelta(days=day, hours=hour)).replace(tzinfo=self.zone).timestamp())

@@ -36,12 +36,26 @@ class NightCells(NamedTuple):
     levels: NDArray[np.uint8] | None = None
 
 
+class NightWindow(NamedTuple):
+    """Each array has the shape [sensor, night]."""
+
+    nights: Sequence[int]
+    score_bins: NDArray[np.uint8]
+    is_uncertain: NDArray[np.bool_]
+    releases: NDArray[np.uint32]
+
+
 def build_night_cells(nights_by_sensor: Mapping[int, Sequence[Night]]) -> NightCells:
     rows = [
         (sensor, night.number, night.score_bin, night.is_uncertain, night.release)
         for sensor, nights in nights_by_sensor.items()
         for night in nights
     ]
+    return convert_rows_to_cells(rows)
+
+
+def convert_rows_to_cells(rows: Sequence[tuple[int, int, int, bool, int]]) -> NightCells:
+    """Each row has one cell's fields, except its levels."""
     sensors, numbers, score_bins, is_uncertain, releases = np.array(rows, np.int64).reshape(-1, 5).T
     return NightCells(
         sensors, numbers, score_bins.astype(np.uint8), is_uncertain.astype(bool), releases.astype(np.uint32)
@@ -100,21 +114,48 @@ class NightTable:
         if self._levels is not None:
             self._levels[indexes] = 0 if cells.levels is None else cells.levels[is_retained]
 
+    def replace_sensors(self, sensors: NDArray[np.integer], window: NightWindow) -> None:
+        """Replace all cells of `sensors`, far faster than `write_cells`. Their levels become unknown."""
+        nights = np.array(window.nights, np.int64)
+        self._assign_slots(nights[window.score_bins.any(axis=0)])
+        (slots, is_retained), indexes = self._find_slots(nights), np.full(RETAINED_NIGHT_COUNT, len(nights))
+        indexes[slots[is_retained]] = np.flatnonzero(is_retained)
+        releases = self._encode_releases(window.releases)
+        columns = self._score_bins, self._is_uncertain, self._releases
+        for column, values in zip(columns, (window.score_bins, window.is_uncertain, releases), strict=True):
+            column[sensors] = np.pad(values, ((0, 0), (0, 1))).take(indexes, axis=1)
+        if self._levels is not None:
+            self._levels[sensors] = 0
+
     def clear_sensors(self, sensors: Sensors) -> None:
         for column in self._list_columns():
             column[sensors] = 0
 
-    def read_score_bins(self, nights: range, sensors: Sensors = ALL_SENSORS) -> NDArray[np.uint8]:
+    def read_cells(self, sensors: NDArray[np.integer], nights: NDArray[np.integer]) -> NightCells:
+        """Return the cell of each pair, without its levels."""
+        slots, is_retained = self._find_slots(nights)
+        score_bins, is_uncertain, releases = (
+            column[sensors, slots] * is_retained
+            for column in (self._score_bins, self._is_uncertain, self._releases)
+        )
+        return NightCells(sensors, nights, score_bins, is_uncertain, self._decode_releases(releases))
+
+    def read_window(self, nights: Sequence[int], sensors: Sensors = ALL_SENSORS) -> NightWindow:
+        flags, releases = self.read_uncertain_flags(nights, sensors), self.read_releases(nights, sensors)
+        return NightWindow(nights, self.read_score_bins(nights, sensors), flags, releases)
+
+    def read_score_bins(self, nights: Sequence[int], sensors: Sensors = ALL_SENSORS) -> NDArray[np.uint8]:
         return self._read_column(self._score_bins, nights, sensors)
 
-    def read_uncertain_flags(self, nights: range, sensors: Sensors = ALL_SENSORS) -> NDArray[np.bool_]:
+    def read_uncertain_flags(
+        self, nights: Sequence[int], sensors: Sensors = ALL_SENSORS
+    ) -> NDArray[np.bool_]:
         return self._read_column(self._is_uncertain, nights, sensors)
 
-    def read_releases(self, nights: range, sensors: Sensors = ALL_SENSORS) -> NDArray[np.uint32]:
-        values = self._read_column(self._releases, nights, sensors)
-        return values if self._coded_releases is None else self._coded_releases[values]
+    def read_releases(self, nights: Sequence[int], sensors: Sensors = ALL_SENSORS) -> NDArray[np.uint32]:
+        return self._decode_releases(self._read_column(self._releases, nights, sensors))
 
-    def read_levels(self, nights: range, sensors: Sensors = ALL_SENSORS) -> NDArray[np.uint8]:
+    def read_levels(self, nights: Sequence[int], sensors: Sensors = ALL_SENSORS) -> NDArray[np.uint8]:
         """The result has the shape [sensor, night, LEVEL_COUNT]."""
         if self._levels is None:
             return np.zeros((len(self._score_bins[sensors]), len(nights), LEVEL_COUNT), np.uint8)
@@ -124,7 +165,7 @@ class NightTable:
         columns = self._score_bins, self._is_uncertain, self._releases, self._levels
         return [column for column in columns if column is not None]
 
-    def _read_column(self, column: NDArray[Any], nights: range, sensors: Sensors) -> NDArray[Any]:
+    def _read_column(self, column: NDArray[Any], nights: Sequence[int], sensors: Sensors) -> NDArray[Any]:
         slots, is_retained = self._find_slots(np.array(nights, np.int64))
         values = column[sensors].take(slots, axis=1)
         values[:, ~is_retained] = 0
@@ -145,17 +186,25 @@ class NightTable:
                     column[:, slot] = 0
             self._slot_nights[slot] = night
 
+    def _decode_releases(self, values: NDArray[Any]) -> NDArray[np.uint32]:
+        return values if self._coded_releases is None else self._coded_releases[values]
+
     def _encode_releases(self, releases: NDArray[np.uint32]) -> NDArray[np.integer]:
         """A sensor can claim any release, so the codes may run out. The column then takes 4 bytes a cell."""
         if self._coded_releases is None:
             return releases
-        added = np.unique(releases[~np.isin(releases, self._coded_releases)])
+        values = releases.ravel()  # Equal ones come in long runs, so only the first of each is looked up.
+        starts = np.flatnonzero(
+            np.concatenate([np.ones(min(1, len(values)), bool), values[1:] != values[:-1]])
+        )
+        added = np.setdiff1d(values[starts], self._coded_releases)
         if len(self._coded_releases) + len(added) > _MAX_RELEASE_CODE_COUNT:
             self._releases, self._coded_releases = self._coded_releases[self._releases], None
             return releases
         self._coded_releases = np.append(self._coded_releases, added.astype(np.uint32))
-        order = self._coded_releases.argsort()
-        return order[self._coded_releases.searchsorted(releases, sorter=order)]
+        order = self._coded_releases.argsort().astype(np.uint8)
+        codes = order[self._coded_releases.searchsorted(values[starts], sorter=order.astype(np.intp))]
+        return codes.repeat(np.diff(starts, append=len(values))).reshape(releases.shape)
 
 
 def _resize_column(column: NDArray[Any], row_count: int) -> NDArray[Any]:

@@ -43,7 +43,7 @@ SLOW_SAMPLE_COUNT = 3  # consecutive ones, since a stall of the cloud node also 
 SLOW_UPLOAD_SIZE_BYTES, FAST_UPLOAD_SIZE_BYTES = 640, MAX_UPLOAD_CONTACT_COUNT * CONTACT_ROW.itemsize
 # The window counts the reports in flight. It grows while an upload waits less than the first time on the line
 # and in the cloud node, and shrinks above the second, so that it delays no round and fills no node's memory.
-LINE_DELAY_LIMITS_S, CLOUD_DELAY_LIMITS_S = (0.05, 0.15), (0.5, 1.0)
+LINE_DELAY_LIMITS_S, CLOUD_DELAY_LIMITS_S = (0.1, 0.2), (2.0, 4.0)
 MAX_WINDOW_REPORT_COUNT = MAX_UPLOADS_IN_FLIGHT * MAX_UPLOAD_REPORT_COUNT
 WINDOW_BYTES_PER_REPORT = 48
 TURN_REPORT_COUNT = 16  # The cloud merges one sensor's reports in an upload at the cost of one.

@@ -8,6 +8,9 @@ from collections.abc import Iterable, Iterator
 from enum import IntEnum
 from itertools import filterfalse, islice
 
+import numpy as np
+from numpy.typing import NDArray
+
 from maskvote.protocol.report_backhaul import MAX_LIGHT_WEIGHT
 from maskvote.runtime.host import Clock
 
@@ -16,6 +19,8 @@ COUNT_INTERVAL_S = 3600.0  # in which a sensor's reports go first up to MAX_LIGH
 MAX_LARGE_LIGHT_WEIGHT = 4 * MAX_LIGHT_WEIGHT
 URGENT_TURN_COUNT = 4  # for each turn of the ROUTINE queue
 MIN_SORTED_COUNT, SORTED_SENSOR_COUNT = 256, 2**15  # Sorting the latter takes 15 ms.
+
+BACKGROUND_QUEUE_LENGTH = 2048  # Its other sensors, which may be the whole fleet, take one byte each.
 
 SensorQueue = OrderedDict[int, None]
 
@@ -28,9 +33,11 @@ class QueueKind(IntEnum):
     # A large record that has changed, or any with pending reports
     LARGE_SUSPECT = 3
     LARGE_QUIET = 4
+    BACKGROUND = 5  # No alarm can change: its nights are previewed, or only the night table lacks them.
 
 
-SMALL_KINDS = QueueKind.URGENT, QueueKind.ROUTINE
+SMALL_KINDS = QueueKind.URGENT, QueueKind.ROUTINE, QueueKind.BACKGROUND
+AWAITED_KINDS = QueueKind.URGENT, QueueKind.ROUTINE, QueueKind.LARGE_REQUIRED
 LARGE_KINDS = QueueKind.LARGE_REQUIRED, QueueKind.LARGE_SUSPECT, QueueKind.LARGE_QUIET
 
 
@@ -48,11 +55,15 @@ class UpdateQueues:
         self._new_weights: Counter[int] = Counter()  # by sensor, in this interval
         self._interval_end_s = 0.0
         self._last_sorted: dict[QueueKind, int | None] = dict.fromkeys(SMALL_KINDS)  # Its turn ends a cycle.
-        urgent, routine = (self._queues[kind] for kind in SMALL_KINDS)
-        self._small_turns = deque([self._suspect, self._labelled, urgent] * URGENT_TURN_COUNT + [routine])
+        urgent, routine, background = (self._queues[kind] for kind in SMALL_KINDS)
+        self._small_turns = deque(
+            [self._suspect, self._labelled, urgent] * URGENT_TURN_COUNT + [routine, background]
+        )
         # Sensors of LARGE_SUSPECT, by the bit length of their weight
         self._light_levels = [SensorQueue() for _ in range(MAX_LARGE_LIGHT_WEIGHT.bit_length() + 1)]
         self._is_light_turn = False
+        self._is_waiting, self._next_waiting = np.zeros(0, np.bool_), 0  # by sensor, for the BACKGROUND queue
+        self._waiting_count = 0
         self._large_turns = deque(self._queues[kind] for kind in LARGE_KINDS)
 
     @property
@@ -79,6 +90,22 @@ class UpdateQueues:
         """A sensor that the queue has keeps its position."""
         queue = self._queues[kind]
         queue.update(dict.fromkeys(filterfalse(queue.__contains__, sensors)))  # A lookup is far cheaper.
+
+    def add_background_sensors(self, sensors: NDArray[np.intp]) -> None:
+        """`sensors` are distinct. They get their turns in cycles by index, so neighbors share their pages."""
+        if (missing_count := int(sensors.max(initial=-1)) + 1 - len(self._is_waiting)) > 0:
+            self._is_waiting = np.pad(self._is_waiting, (0, max(missing_count, len(self._is_waiting))))
+        self._waiting_count += int(np.count_nonzero(~self._is_waiting[sensors]))
+        self._is_waiting[sensors] = True
+        self._refill_background_queue()
+
+    def _refill_background_queue(self) -> None:
+        if self._waiting_count and len(self._queues[QueueKind.BACKGROUND]) < BACKGROUND_QUEUE_LENGTH // 2:
+            start = self._next_waiting if self._is_waiting[self._next_waiting :].any() else 0
+            sensors = start + np.flatnonzero(self._is_waiting[start:])[: BACKGROUND_QUEUE_LENGTH // 2]
+            self._is_waiting[sensors], self._next_waiting = False, int(sensors[-1]) + 1
+            self._waiting_count -= len(sensors)
+            self.add_sensors(QueueKind.BACKGROUND, sensors.tolist())
 
     def add_suspect_sensor(self, sensor: int, new_weight: int) -> None:
         """`new_weight` is that of ReportingSensors. A sensor with much of it floods, and gets no priority."""
@@ -131,7 +158,7 @@ class UpdateQueues:
     def _drain_queue(self, queue: SensorQueue) -> Iterator[tuple[int, QueueKind]]:
         while queue:
             sensor = next(iter(queue))
-            kind = QueueKind.URGENT if sensor in self._queues[QueueKind.URGENT] else QueueKind.ROUTINE
+            kind = next((kind for kind in SMALL_KINDS if sensor in self._queues[kind]), QueueKind.ROUTINE)
             self.remove_sensor(sensor, *SMALL_KINDS)
             yield sensor, kind
 
@@ -148,6 +175,10 @@ class UpdateQueues:
             self._queues[kind].pop(sensor, None)
         for queue in (self._new, self._suspect, self._labelled) if QueueKind.URGENT in kinds else ():
             queue.pop(sensor, None)
+        if QueueKind.BACKGROUND in kinds:
+            if sensor < len(self._is_waiting) and self._is_waiting[sensor]:
+                self._is_waiting[sensor], self._waiting_count = False, self._waiting_count - 1
+            self._refill_background_queue()
         for queue in self._light_levels if QueueKind.LARGE_SUSPECT in kinds else ():
             queue.pop(sensor, None)
 

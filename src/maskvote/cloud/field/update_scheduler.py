@@ -19,7 +19,13 @@ from numpy.typing import NDArray
 
 from maskvote.cloud.field.analysis_pool import AnalysisPool, AnalysisTask
 from maskvote.cloud.field.derivation import SensorDeriver
-from maskvote.cloud.field.update_priorities import LARGE_KINDS, SMALL_KINDS, QueueKind, UpdateQueues
+from maskvote.cloud.field.update_priorities import (
+    AWAITED_KINDS,
+    LARGE_KINDS,
+    SMALL_KINDS,
+    QueueKind,
+    UpdateQueues,
+)
 from maskvote.cloud.reports.record_codec import count_facts
 from maskvote.cloud.reports.record_store import BASE_FACT_COUNT
 from maskvote.cloud.reports.service import ReportService
@@ -76,7 +82,7 @@ class UpdateScheduler:
     @property
     def has_backlog(self) -> bool:
         """Whether the queued sensors take longer than a read would wait."""
-        return self.count_sensors(*SMALL_KINDS, QueueKind.LARGE_REQUIRED) > BACKLOG_SENSOR_COUNT
+        return self.count_sensors(*AWAITED_KINDS) > BACKLOG_SENSOR_COUNT
 
     def count_sensors(self, *kinds: QueueKind) -> int:
         """Return how many are in these queues, or have left one for a worker."""
@@ -110,7 +116,8 @@ class UpdateScheduler:
         if can_submit or self._pool.has_results or self._has_inline_work():
             has_new_reports = self.queues.has_new_reports or self._pool.has_first_results
             is_urgent = self.count_sensors(QueueKind.URGENT) or has_new_reports
-            is_slow = self._is_serving() and self.has_backlog and not is_urgent
+            has_backlog = self.count_sensors(*AWAITED_KINDS, QueueKind.BACKGROUND) > BACKLOG_SENSOR_COUNT
+            is_slow = self._is_serving() and has_backlog and not is_urgent
             pause_s = is_slow * SLOW_STEP_DELAY_S
             if self._reports.has_queued_uploads and not has_new_reports:
                 pause_s = max(pause_s, min(UPLOAD_PAUSE_FACTOR * self._step_duration_s, MAX_UPLOAD_PAUSE_S))
@@ -163,6 +170,7 @@ class UpdateScheduler:
         start = int(sensors.searchsorted(self._next_merged_sensor))
         for sensor in np.roll(sensors, -start)[:MERGES_PER_STEP].tolist():
             records.merge_due_reports(sensor)
+            self._deriver.summaries.mark_outdated(sensor)  # It may have a preview.
             self._next_merged_sensor = sensor + 1
             if records.has_large_record(sensor):
                 break

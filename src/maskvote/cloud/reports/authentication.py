@@ -6,9 +6,11 @@ from typing import NamedTuple
 
 import msgspec
 
+from maskvote.cloud.reports.night_previews import NightPreview, build_preview
 from maskvote.cloud.reports.records import AdmittedReport
 from maskvote.cloud.reports.segment_blocks import Block, Lane, build_block
 from maskvote.cloud.reports.tokens import TokenKeySet
+from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.report_backhaul import MAX_CLOCK_DIFFERENCE_S, MAX_TIME_S, ForwardedReport
 from maskvote.protocol.reports import REPORT_KEY_SIZE_BYTES, decode_report, verify_report
 
@@ -41,21 +43,29 @@ class Authentication(NamedTuple):
     invalid_count: int
     unverified_count: int
     arrival_proofs: dict[int, bytes]
+    preview: NightPreview | None
 
 
 _decode_uploads = msgspec.msgpack.Decoder(list[KeyedUpload]).decode
 
 
-def authenticate_encoded_uploads(data: bytes, token_keys: TokenKeySet) -> list[Authentication]:
+def authenticate_encoded_uploads(
+    data: bytes, token_keys: TokenKeySet, time_zone: str
+) -> list[Authentication]:
     """MessagePack takes a tenth of the time of pickle for these."""
-    return authenticate_uploads(_decode_uploads(data), token_keys)
+    return authenticate_uploads(_decode_uploads(data), token_keys, time_zone)
 
 
-def authenticate_uploads(uploads: Sequence[KeyedUpload], token_keys: TokenKeySet) -> list[Authentication]:
-    return [_authenticate_upload(upload, token_keys) for upload in uploads]
+def authenticate_uploads(
+    uploads: Sequence[KeyedUpload], token_keys: TokenKeySet, time_zone: str | None = None
+) -> list[Authentication]:
+    """With `time_zone`, it previews their nights, which only a backlog needs."""
+    return [_authenticate_upload(upload, token_keys, time_zone) for upload in uploads]
 
 
-def _authenticate_upload(upload: KeyedUpload, token_keys: TokenKeySet) -> Authentication:
+def _authenticate_upload(
+    upload: KeyedUpload, token_keys: TokenKeySet, time_zone: str | None
+) -> Authentication:
     (lane, time_s, is_confirmed), admitted_reports, proofs = upload.arrival, [], {}
 
     @cache
@@ -91,4 +101,7 @@ def _authenticate_upload(upload: KeyedUpload, token_keys: TokenKeySet) -> Authen
             proofs[forwarded.sequence] = token_keys.create_arrival_proof(forwarded, time_s)
     invalid_count = len(upload.reports) - len(admitted_reports)
     unverified_count = sum(not admitted.is_verified for admitted, _ in admitted_reports)
-    return Authentication(build_block(admitted_reports, lane), invalid_count, unverified_count, proofs)
+    preview = None if time_zone is None else build_preview(admitted_reports, load_calendar(time_zone))
+    return Authentication(
+        build_block(admitted_reports, lane), invalid_count, unverified_count, proofs, preview
+    )

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.reports.deferred_migration import migrate_deferred_reports
+from maskvote.cloud.reports.night_previews import NightPreview, join_previews
 from maskvote.cloud.reports.record_codec import compute_content_digest, count_facts, decompress_record
 from maskvote.cloud.reports.records import (
     AdmittedReport,
@@ -22,7 +23,7 @@ from maskvote.cloud.reports.records import (
 )
 from maskvote.cloud.reports.replicated_table import DIGEST_TYPE, ReplicatedTable
 from maskvote.cloud.reports.report_merging import MergeResult, merge_reports
-from maskvote.cloud.reports.segment_blocks import Block, build_blocks
+from maskvote.cloud.reports.segment_blocks import ENTRY_ROW, Block, build_blocks
 from maskvote.cloud.reports.segment_log import NO_REPORTS, PendingReports, SegmentLog
 from maskvote.runtime.host import Host, Timer
 from maskvote.runtime.scrubbing import record_damage
@@ -49,6 +50,7 @@ class ReportingSensors(NamedTuple):
     is_due: NDArray[np.bool_]
     is_suspect: NDArray[np.bool_]
     new_weights: NDArray[np.int64]
+    preview: NightPreview | None  # of the reports that have just come
 
 
 class RecordTable(ReplicatedTable):
@@ -65,6 +67,7 @@ class RecordTable(ReplicatedTable):
         self.on_reports: Callable[[ReportingSensors], object] = lambda reporting: None
         self.pending, self._sensor_count = SegmentLog(host, self._handle_loss), sensor_count
         self._fact_counts = np.zeros(0, np.uint16)  # by sensor, of its record
+        self._added_blocks: list[tuple[NDArray[np.void], NightPreview | None]] = []  # with their rows
         self._failed_sensors: set[int] = set()  # whose last merge has raised an exception
         self._repaid_times_s: dict[int, float] = {}  # by sensor: when its share has covered its merges
         self._share_timers: dict[int, Timer] = {}  # of the sensors whose reports are not due
@@ -78,13 +81,20 @@ class RecordTable(ReplicatedTable):
     def announce_pending_reports(self, sensors: NDArray[np.intp]) -> None:
         self._announce_reports(sensors, np.zeros(len(sensors), np.int64))
 
-    def add_block(self, block: Block) -> None:
-        if len(rows := block.rows):
+    def add_block(self, block: Block, preview: NightPreview | None = None) -> None:
+        """Call `announce_added_blocks` before the event ends. Each call of that costs a millisecond."""
+        if len(block.rows):
             self.pending.append_block(block)
+            self._added_blocks.append((block.rows, preview))
+
+    def announce_added_blocks(self) -> None:
+        if added := self._added_blocks:
+            self._added_blocks = []
+            rows = np.concatenate([rows.view(np.uint8) for rows, _ in added]).view(ENTRY_ROW)
             sensors, indexes = np.unique(rows["sensor"].astype(np.intp), return_inverse=True)
-            self._announce_reports(
-                sensors, np.bincount(indexes, rows["weight"] * rows["is_new"]).astype(np.int64)
-            )
+            new_weights = np.bincount(indexes, rows["weight"] * rows["is_new"]).astype(np.int64)
+            previews = [(rows["sensor"], preview) for rows, preview in added]
+            self._announce_reports(sensors, new_weights, join_previews(previews))
 
     def add_foreign_reports(self, reports: Iterable[AdmittedReport]) -> None:
         """Add those of a peer or a backup. Each backup brings a report that no node can merge once more."""
@@ -94,6 +104,7 @@ class RecordTable(ReplicatedTable):
                 reports.pop(held, None)
         for block in build_blocks(reports):
             self.add_block(block)
+        self.announce_added_blocks()
 
     def has_large_record(self, sensor: int) -> bool:
         return sensor < len(self._fact_counts) and bool(self._fact_counts[sensor] > MAX_SMALL_FACT_COUNT)
@@ -173,12 +184,16 @@ class RecordTable(ReplicatedTable):
         self.loss_count += 1
         self.on_loss(gateways)
 
-    def _announce_reports(self, sensors: NDArray[np.intp], new_weights: NDArray[np.int64]) -> None:
+    def _announce_reports(
+        self, sensors: NDArray[np.intp], new_weights: NDArray[np.int64], preview: NightPreview | None = None
+    ) -> None:
         indebted = self._repaid_times_s.keys() & sensors.tolist() if self._repaid_times_s else ()
         is_due = ~np.isin(sensors, [sensor for sensor in sorted(indebted) if self._await_share(sensor)])
         self._host.counters["deferred_reports"] += len(sensors) - int(is_due.sum())
         self.on_reports(
-            ReportingSensors(sensors, is_due, self.pending.select_suspect_sensors(sensors), new_weights)
+            ReportingSensors(
+                sensors, is_due, self.pending.select_suspect_sensors(sensors), new_weights, preview
+            )
         )
 
     def _await_share(self, sensor: int) -> bool:

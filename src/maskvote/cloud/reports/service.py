@@ -47,7 +47,7 @@ class ReportService:
         self._host, self._state = host, state
         self.clock, self._tokens = ClusterClock(host), TokenKeys(host, credentials)
         self._keyring, self._clock_id = Keyring(state, credentials.signing_key), b""
-        admission = ReportAdmission(host, state, self._keyring, self._tokens)
+        self._admission = admission = ReportAdmission(host, state, self._keyring, self._tokens)
         self.records, self.migrated = admission.records, admission.migrated
         # No gateway would repeat the rows of a backup or of a first copy, so those are not deferred.
         buffer = WriteBackBuffer(host, lambda: self.is_current, lambda: state.fleet.sensor_count)
@@ -113,6 +113,9 @@ class ReportService:
     def prioritize_labelled_sensors(self, get_entries: Callable[[], NDArray[np.uint32]]) -> None:
         """`get_entries()` has the log entry of each sensor's latest label, or 0."""
         self._uploads.get_label_entries = get_entries
+
+    def set_time_zone_source(self, get_time_zone: Callable[[], str]) -> None:
+        self._admission.get_time_zone = get_time_zone
 
     def throttle_copies(self, is_busy: Callable[[], bool]) -> None:
         """While `is_busy()`, only the alarm tables are pulled at full speed, except in a pass."""

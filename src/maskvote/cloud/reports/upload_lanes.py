@@ -29,7 +29,7 @@ MAX_INLINE_SIZE_BYTES, JOB_SIZE_BYTES = 2**13, 2**15
 UPLOAD_COST_BYTES = 512  # Handling an upload takes about as long as authenticating this much.
 JOBS_PER_WORKER, JOB_TIMEOUT_S = 2, 10.0
 # A contact costs as much as four reports: it changes a row of the store.
-FINISHED_UPLOADS_PER_STEP, FINISHED_REPORTS_PER_STEP, CONTACT_COST_BYTES = 16, 4096, 4
+FINISHED_UPLOADS_PER_STEP, FINISHED_REPORTS_PER_STEP, CONTACT_COST_BYTES = 32, 8192, 4
 
 
 @dataclass
@@ -104,6 +104,7 @@ class UploadLanes:
         for is_urgent in (True, False):
             has_started |= self._start_uploads(self._waiting[is_urgent])
             self._finish_uploads(self._finished[is_urgent])
+        self._admission.records.announce_added_blocks()
         if self._is_scheduled or any(self._finished) or (has_started and any(self._waiting)):
             self._schedule_step()
         elif any(self._waiting):  # They await a worker, the clock or the disk.
@@ -120,8 +121,10 @@ class UploadLanes:
             size_bytes += UPLOAD_COST_BYTES + queued.size_bytes
             if size_bytes >= (MAX_INLINE_SIZE_BYTES // 2 if queued.lane.is_urgent else JOB_SIZE_BYTES):
                 break
+        if not started:
+            return False
         keyed = [queued.prepared.keyed for queued in started if queued.prepared]
-        token_keys = self._admission.tokens.get_key_set()
+        token_keys, time_zone = self._admission.tokens.get_key_set(), self._admission.get_time_zone()
 
         def finish_job(results: list[Authentication] | None) -> None:
             self._job_count -= 1
@@ -130,11 +133,14 @@ class UploadLanes:
 
         if size_bytes > MAX_INLINE_SIZE_BYTES:
             self._job_count += 1
-            arguments = msgspec.msgpack.encode(keyed), token_keys
+            arguments = msgspec.msgpack.encode(keyed), token_keys, time_zone
             self._workers.submit_job(authenticate_encoded_uploads, arguments, JOB_TIMEOUT_S, finish_job)
         else:
-            self._set_results(started, authenticate_uploads(keyed, token_keys))
-        return bool(started)
+            has_backlog = not all(queued.upload.is_complete or queued.lane.is_urgent for queued in started)
+            self._set_results(
+                started, authenticate_uploads(keyed, token_keys, time_zone if has_backlog else None)
+            )
+        return True
 
     def _take_turns(self, lanes: dict[Lane, None]) -> Iterator[QueuedUpload]:
         """Yield the next upload of each lane that can start one, with its keys. Its lane is then the last."""
