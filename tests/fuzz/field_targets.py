@@ -13,19 +13,18 @@ from maskvote.cloud.field import alarm_queries
 from maskvote.cloud.field.views import list_alarm_cells
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
-from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable
+from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, get_report_key_table
 from maskvote.errors import InputError
 from maskvote.field.labels import compact_labels, get_label_values
 from maskvote.gateway.report_relay import ReportRelay
 from maskvote.protocol import field_messages, reports
 from maskvote.protocol import report_backhaul as backhaul
-from maskvote.protocol.sealed_keys import CLOUD_RECIPIENT, SealedKeys
 from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section
 from maskvote.sensor.clip_files import get_clip_time_s
 from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.fuzz.radio_targets import SEPARATOR
 from tests.fuzz.target import Target
-from tests.reports.report_harness import create_report
+from tests.reports.report_harness import create_report, derive_report_key
 from tests.sensor.radio_harness import RadioNetwork
 
 LABEL_FIELDS = struct.Struct("4B")  # sensor, start, end and value
@@ -33,12 +32,21 @@ LABEL_FIELDS = struct.Struct("4B")  # sensor, start, end and value
 
 @cache
 def get_upgraded_cluster():
-    """It has no report keys, so a mutation needs no valid MAC."""
-    cluster, table = AlarmCluster(), ReportKeyTable(SealedKeys(CLOUD_RECIPIENT, 0, b""), True)
+    cluster = AlarmCluster()
+    table = ReportKeyTable(get_report_key_table(cluster.state).keys, True)
     cluster.leader.submit_change(lambda _: Change({REPORT_KEYS_PART: table}), lambda _: None)
     cluster.deploy_release()
     cluster.import_labels((0, -3, 0, 2))
     return cluster
+
+
+def replace_mac(data):
+    """Give a decodable report the MAC of sensor 0, as a tampered sensor can."""
+    try:
+        release, content = reports.decode_report(data, 0).release, data[: -reports.MAC_SIZE_BYTES]
+    except ValueError:
+        return data
+    return content + reports._compute_mac(derive_report_key(0), release, content)
 
 
 def check_field_reports(data):
@@ -48,7 +56,8 @@ def check_field_reports(data):
         for table in cloud.node.reports.tables.values():
             table.delete_row(0)
     foreign_contact = cluster.take_snapshot().contacts[1].copy()
-    forwarded = [backhaul.ForwardedReport(0, 0, 0, part, flag) for flag in (True, False) for part in parts]
+    forwarded = [backhaul.ForwardedReport(0, 0, 0, part, is_migrated=True) for part in parts]
+    forwarded += [backhaul.ForwardedReport(0, 0, 0, replace_mac(part)) for part in parts]
     uploads, time_s = cluster.leader.reports._uploads, int(cluster.leader.reports.clock.get_time_s())
     attempt = uploads._sessions[0].attempt
     uploads.handle_upload(

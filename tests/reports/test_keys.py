@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.reports.records import Record
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, get_report_key_table
@@ -74,18 +75,29 @@ def test_a_replaced_cloud_node_verifies_reports_once_the_keys_are_sealed_to_it()
     assert old_secrets[-80:] not in get_report_key_table(cluster.state).keys.sealed_secret
 
 
-def test_a_cluster_without_report_keys_takes_reports_and_drops_forged_stamps_once_it_has_the_keys():
+def test_a_cluster_without_report_keys_takes_only_the_true_reports_once_it_has_the_keys():
     cluster, table = ReportCluster(), ReportKeyTable(SealedKeys(CLOUD_RECIPIENT, 0, b""), True)
     cluster.leader.submit_change(lambda _: Change({REPORT_KEYS_PART: table}), lambda _: None)
     cluster.scheduler.run_for(1)
     assert "sensors bundle" in build_status(cluster.leader).reason
     cluster.submit_report(create_report(0))
     cluster.submit_report(replace(create_report(500), stamp=Stamp(1000, 1000)), gateway=1, key=bytes(16))
-    cluster.wait_for_numbers([0, 500])
+    cluster.scheduler.run_for(10)
+    assert not any(map(cluster.list_numbers, range(3)))
     seal_missing_keys(cluster)
     cluster.submit_report(create_report(1))
     cluster.wait_for_numbers([0, 1])
     assert [anchor.stamp for anchor in cluster.read_journals(0)[0].arrivals] == [(1, 2), (1, 3)]
+
+
+def test_a_verified_report_hides_the_forged_stamps_that_an_earlier_release_has_stored():
+    record = Record()
+    for report in (create_report(0), replace(create_report(500), stamp=Stamp(1000, 1000))):
+        record.add_report(report, 10**9, None, is_verified=False)
+    record = Record(record.encode())
+    assert [stored.number for stored in record.list_journals()[0].batches] == [0, 500]
+    record.add_report(create_report(1), 10**9, None)
+    assert [stored.number for stored in record.list_journals()[0].batches] == [0, 1]
 
 
 def test_the_leader_proves_its_clock_to_one_sensor_and_nonce():

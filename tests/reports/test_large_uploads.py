@@ -5,7 +5,7 @@ import zlib
 import msgspec
 import pytest
 
-from maskvote.cloud.reports import record_codec, segment_log, upload_lanes
+from maskvote.cloud.reports import record_codec, record_store, segment_log, upload_lanes
 from maskvote.cloud.reports.deferred_migration import DEFERRED_TABLE
 from maskvote.cloud.reports.records import Record
 from maskvote.protocol import report_backhaul as backhaul
@@ -14,7 +14,7 @@ from maskvote.runtime.host import InlineWorker
 from maskvote.runtime.migrations import FORMAT_TABLE, keep_row, migrate_table
 from maskvote.simulation.deterministic.disk import FILE_TABLE, SimulatedDisk
 from tests.reports.report_harness import ReportCluster, create_report, restart_machines
-from tests.reports.test_segment_log import create_admitted_report
+from tests.reports.test_segment_log import LogProcess, create_admitted_report
 
 SENSORS, REPORT_COUNT = range(0, 60, 3), 50  # Gateway 0 serves every third sensor.
 
@@ -129,6 +129,23 @@ def test_a_gateway_that_fills_the_segments_delays_no_other(cluster, monkeypatch)
         assert records.pending.has_reports(1) and records.pending.pending_count <= 200 + 256
     records.announce_pending_reports(records.pending.list_sensors())
     wait_for_backlog(cluster, 60)
+
+
+def test_a_sensor_whose_merges_fail_keeps_no_old_segment_for_a_year(monkeypatch):
+    monkeypatch.setattr(segment_log, "SEGMENT_SIZE_BYTES", 1)
+    monkeypatch.setattr(record_store, "merge_reports", lambda *_: 1 / 0)
+    process = LogProcess(disk := SimulatedDisk(), disk.segment_files)
+    records = record_store.RecordTable(process.host, "records", 1)
+    records.on_reports = lambda reporting: records.merge_due_reports(0)
+    records.load_pending_reports()
+    monkeypatch.setattr(record_store, "RETRY_DELAY_S", 86400)
+    for day in range(365):
+        records.add_foreign_reports([create_admitted_report(0, day // 2)])
+        process.clock.advance_time(86400)
+        records.pending.run_maintenance(1)
+        process.host.flush()
+        assert len(disk.durable[FILE_TABLE]) <= 2
+    assert len(records.pending.read_reports(0).reports) == 183
 
 
 def test_a_gateway_cannot_queue_more_than_its_window():

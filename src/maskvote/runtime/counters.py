@@ -10,7 +10,7 @@ _SHARED_NAMES = """
     row_errors
 """
 _CLOUD_NAMES = """
-    deferred_reports pulled_report_rows rejected_report stored_reports unverified_reports
+    deferred_reports pulled_report_rows rejected_report stored_reports
     alarm_rule_failures rejected_release_offer
     aggregation_failures rejected_api_forbidden rejected_api_invalid rejected_broken_chain
     rejected_log_entry rejected_log_sender rejected_malformed_report rejected_part_hash

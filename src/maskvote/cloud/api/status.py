@@ -58,7 +58,7 @@ def build_status(node: CloudNode) -> Status:
         reason += "; the upgrade awaits `maskvote upgrade finalize`"
     if log.is_caught_up and list_missing_report_keys(node.state):
         reason += (
-            "; the cloud lacks report keys, so gateways could forge reports "
+            "; the cloud lacks report keys, so those sensors raise no alarm "
             "(run `maskvote sensors bundle SENSOR -o DIR` for any one sensor, with the authority)"
         )
     if node.holds_fleet_secret and log.is_caught_up and not keyless:

@@ -12,7 +12,7 @@ from maskvote.cloud.reports.segment_blocks import Block, Lane, build_block
 from maskvote.cloud.reports.tokens import TokenKeySet
 from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.report_backhaul import MAX_CLOCK_DIFFERENCE_S, MAX_TIME_S, ForwardedReport
-from maskvote.protocol.reports import REPORT_KEY_SIZE_BYTES, decode_report, verify_report
+from maskvote.protocol.reports import REPORT_KEY_SIZE_BYTES, verify_report
 
 
 class Arrival(NamedTuple):
@@ -24,16 +24,12 @@ class Arrival(NamedTuple):
 
 
 class KeyedUpload(msgspec.Struct, frozen=True, array_like=True):
-    """`keys` has the report key of each of `reports`, and `are_keys_replaced` a byte for each.
-
-    The reports with the indexes of `unverified` have no key, and come from a gateway that is trusted.
-    """
+    """`keys` has the report key of each of `reports`, and `are_keys_replaced` a byte for each."""
 
     arrival: Arrival
     reports: list[ForwardedReport]
     keys: bytes
     are_keys_replaced: bytes
-    unverified: frozenset[int]
 
 
 class Authentication(NamedTuple):
@@ -41,7 +37,6 @@ class Authentication(NamedTuple):
 
     block: Block
     invalid_count: int
-    unverified_count: int
     arrival_proofs: dict[int, bytes]
     preview: NightPreview | None
 
@@ -76,13 +71,9 @@ def _authenticate_upload(
         return token_s, issued_s - MAX_CLOCK_DIFFERENCE_S
 
     for index, forwarded in enumerate(upload.reports):
-        is_verified, key_start = index not in upload.unverified, index * REPORT_KEY_SIZE_BYTES
+        key = upload.keys[index * REPORT_KEY_SIZE_BYTES : (index + 1) * REPORT_KEY_SIZE_BYTES]
         try:
-            if is_verified:
-                key = upload.keys[key_start : key_start + REPORT_KEY_SIZE_BYTES]
-                report = verify_report(forwarded.data, forwarded.held_release, key)
-            else:
-                report = decode_report(forwarded.data, forwarded.held_release)
+            report = verify_report(forwarded.data, forwarded.held_release, key)
         except ValueError:
             continue
         token_s, min_arrival_s = (None, 0) if report.token is None else date_token(report.token.value)
@@ -91,7 +82,7 @@ def _authenticate_upload(
             forwarded,
             arrival_s=time_s + 1,
             token_s=token_s,
-            is_verified=is_verified,
+            is_verified=True,
             is_confirmed=is_confirmed and time_s >= min_arrival_s,
             is_key_replaced=bool(upload.are_keys_replaced[index]),
             proven_s=min(forwarded.arrival_s + 1, MAX_TIME_S) if is_proven else 0,
@@ -100,8 +91,5 @@ def _authenticate_upload(
         if is_confirmed and not forwarded.arrival_proof:
             proofs[forwarded.sequence] = token_keys.create_arrival_proof(forwarded, time_s)
     invalid_count = len(upload.reports) - len(admitted_reports)
-    unverified_count = sum(not admitted.is_verified for admitted, _ in admitted_reports)
     preview = None if time_zone is None else build_preview(admitted_reports, load_calendar(time_zone))
-    return Authentication(
-        build_block(admitted_reports, lane), invalid_count, unverified_count, proofs, preview
-    )
+    return Authentication(build_block(admitted_reports, lane), invalid_count, proofs, preview)

@@ -53,7 +53,7 @@ def preview_nights(
 ) -> dict[int, tuple[int, bool]] | None:
     """Return the result of `summarize_scores` by night, or None if the report needs its record."""
     received_s, token_s, stamp = admitted.forwarded.received_s, admitted.token_s, report.stamp
-    is_trusted = admitted.is_verified and admitted.is_confirmed and not admitted.is_key_replaced
+    is_trusted = admitted.is_confirmed and not admitted.is_key_replaced
     if not (is_trusted and 0 < received_s <= admitted.arrival_s + MINUTE_S):
         return None
     tokens, first_stamp = [], stamp._replace(minutes=0)  # The counter is right from `first_stamp` on.

@@ -86,7 +86,7 @@ class BatchFlag(IntEnum):
 
 
 class Origin(NamedTuple):
-    """Reports are unverified while the log lacks the sensor's report key, as after an upgrade."""
+    """Releases up to 0.5.0 stored reports as unverified while the log lacked their report key."""
 
     journal_id: bytes
     key_generation: int
