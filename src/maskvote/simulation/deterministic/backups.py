@@ -75,19 +75,23 @@ class BackupTaker:
 
         poll_barrier()
 
-    def find_blocker(self) -> str | None:
-        """As `maskvote restore` does, it sends the pages again if no node has them."""
-        clouds = self._cluster.clouds
-        for cloud in clouds:
+    def resend_pages(self) -> str | None:
+        """As `maskvote restore` does, send the pages again if no node has them. Return what awaits them."""
+        for cloud in self._cluster.clouds:
             if (node := cloud.node) is not None and get_pending_reports(node.state) is not None:
                 assert self._restored is not None
                 stage_pages = partial(node.report_restorer.stage_pages, b"", self._restored.pages)
                 self._cluster.scheduler.call_later(0, stage_pages, cloud.process)
                 return f"{cloud.name} awaits the reports of the restored backup"
+        return None
+
+    def find_blocker(self) -> str | None:
+        if (blocker := self.resend_pages()) is not None:
+            return blocker
         faults = self._disk_faults[self._restored_fault_count :]
         if self._restored is None or len(faults) > 1 or any(kind == "disk_damaged" for _, kind in faults):
             return None
-        for cloud in clouds:
+        for cloud in self._cluster.clouds:
             if missing := self._restored.list_batches() - _list_stored_batches(cloud):
                 return f"U2: {cloud.name} lacks the batches {sorted(missing)} of the restored backup"
         self.counts["restores_checked"] = 1

@@ -248,6 +248,8 @@ class Schedule:
         )
         if is_log_missing and self._reader.backups and not self._disasters.operator.pending:
             self._disasters.restore_backup()
+        if self._dispatch.operator.pending and not self._disasters.operator.pending:
+            self._reader.taker.resend_pages()  # A dispatcher's command needs the restore's reports.
         pending = [
             *self._disasters.operator.pending,
             *self._actions.operator.pending,
