@@ -82,6 +82,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [The sensor's side of reports](sensor-reports.md)
 - [Moving and storing reports](report-store.md)
 - [Dating reports that are late, replayed or seen by one clock](report-dates.md)
+- [Recording dates instead of inferring them](recorded-dates.md)
 - [A sensor's share of a node's time](report-shares.md)
 - [Draining a backlog of reports](report-backlog.md)
 - [The throughput of reports and labels](report-throughput.md)

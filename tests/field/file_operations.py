@@ -4,10 +4,23 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
+
+from maskvote.protocol.reports import BatchSource
 from maskvote.sensor.clip_import import import_clips
-from maskvote.sensor.stamp_files import is_capture_stamp, read_stamp
+from maskvote.sensor.stamp_files import ImportStamp, is_capture_stamp, read_stamp
 
 FILE_OPERATIONS = ("copy", "copy_with_stamp", "hard_link", "symbolic_link", "move", "import", "import_copy")
+
+
+def import_with_alarms(paths, recordings_directory, corrects_dates=False):
+    """Import `paths` with the stamps that `sensor import --alarms` of 0.5.0 has left on disks."""
+    encode = ImportStamp.encode
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(
+            ImportStamp, "encode", lambda stamp: encode(stamp._replace(source=BatchSource.IMPORT_WITH_ALARMS))
+        )
+        return import_clips(paths, recordings_directory, corrects_dates)
 
 
 def apply_file_operation(operation, clip, name):
@@ -26,9 +39,9 @@ def apply_file_operation(operation, clip, name):
     elif operation == "move":
         clip.rename(target)
     elif operation == "import":
-        import_clips([clip], clip.parent, False)
+        import_clips([clip], clip.parent)
     else:
-        import_clips([Path(shutil.copy2(clip, clip.parents[1] / name))], clip.parent, False)
+        import_clips([Path(shutil.copy2(clip, clip.parents[1] / name))], clip.parent)
 
 
 def apply_random_operations(directory, rng, imports_clips):

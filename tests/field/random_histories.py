@@ -123,7 +123,7 @@ def run_history(sensor, history, mode, rng, file_rng=None):
         while history.late_clips and hour >= history.lie[0]:
             path = sensor.write_clip(history.late_clips.pop() + 0.001, "L", name="old{hour:g}.wav")
             if mode != "generated":
-                import_clips([path], sensor.directory, False)
+                import_clips([path], sensor.directory)
         if history.release_hour is not None and hour >= history.release_hour:
             history.release_hour = None
             sensor.run_command(commands.RollBack(1))

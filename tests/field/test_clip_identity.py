@@ -16,7 +16,7 @@ from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import THRESHOLD_BIN, BatchSource
 from maskvote.sensor import clip_history, local_clips, rescoring
 from maskvote.sensor.clip_import import import_clips
-from tests.field.file_operations import FILE_OPERATIONS, apply_file_operation
+from tests.field.file_operations import FILE_OPERATIONS, apply_file_operation, import_with_alarms
 from tests.field.recording_sensor import RecordingSensor, convert_hour
 
 
@@ -128,7 +128,7 @@ def test_a_ring_buffer_keeps_raising_alarms_after_its_import(tmp_path, monkeypat
     sensor = RecordingSensor(tmp_path, monkeypatch)
     sensor.run_wake(-80, -12)
     clips = [sensor.write_clip(24 * day + 2, "Q", name=f"slot-{day % 2}.wav") for day in (-3, -2)]
-    import_clips([sensor.directory], sensor.directory, False)
+    import_clips([sensor.directory], sensor.directory)
     for clip in clips * (stamp_format == "0.4.0"):
         Path(f"{clip}.stamp").write_bytes(b"import\n")
     if stamp_format != "current_unscanned":
@@ -148,16 +148,16 @@ def test_a_release_rescores_the_last_nights_after_hundreds_of_old_ones_arrive(
     sensor.run_nights("QQQ", kept_count=1)
     old_clips = [sensor.write_clip(-24 * age, "Q") for age in range(10, 310)]
     if is_imported:
-        import_clips(old_clips, sensor.directory, False)
+        import_clips(old_clips, sensor.directory)
     sensor.run_wake(60)
     number = deploy_release(sensor, 70)
-    assert [entry.release for entry in list_entries(sensor)] == [number] * 303
+    assert [entry.release for entry in list_entries(sensor)] == [number] * (303 if is_imported else 4)
 
 
 def test_a_release_rescores_recorded_nights_whose_clips_were_imported_later(tmp_path, monkeypatch):
     sensor = RecordingSensor(tmp_path, monkeypatch)
     sensor.run_nights("QQQ")
-    import_clips([sensor.directory], sensor.directory, False)
+    import_clips([sensor.directory], sensor.directory)
     sensor.run_wake(60)
     number = deploy_release(sensor, 70)
     assert [entry.release for entry in list_entries(sensor)] == [number] * 3
@@ -169,7 +169,7 @@ def test_an_import_does_not_displace_the_deleted_clips_of_the_last_nights(tmp_pa
     sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
     sensor.run_nights("QQQ", kept_count=1)
     old_clips = [sensor.write_clip(-24 * age, "Q") for age in range(10, 30)]
-    import_clips(old_clips, sensor.directory, False)
+    import_clips(old_clips, sensor.directory)
     sensor.run_wake(60)
     for clip in old_clips:
         clip.unlink()
@@ -197,7 +197,7 @@ def test_the_same_model_keeps_uncertain_nights_although_imports_have_changed_the
     sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
     sensor.run_nights(["QQQ"] * 5 + ["MMM"] * 3)
     batches = [entry.batch for entry in list_entries(sensor)]
-    import_clips([sensor.write_clip(-24 - index / 60, "M") for index in range(30)], sensor.directory, False)
+    import_clips([sensor.write_clip(-24 - index / 60, "M") for index in range(30)], sensor.directory)
     number = deploy_release(sensor, 180)
     assert [(entry.batch, entry.release) for entry in list_entries(sensor)[: len(batches)]] == [
         (batch, number) for batch in batches
@@ -282,7 +282,7 @@ def test_a_second_import_with_alarms_reports_each_clip_once(tmp_path, monkeypatc
     sensor = RecordingSensor(tmp_path, monkeypatch)
     clip = sensor.write_clip(-22, "L")
     for hour, raises_alarms in enumerate((False, True)):
-        import_clips([clip], sensor.directory, raises_alarms)
+        (import_with_alarms if raises_alarms else import_clips)([clip], sensor.directory)
         sensor.run_wake(hour, hour + 1)
     assert sum(entry.batch.clip_count for entry in list_entries(sensor) if entry.batch.score_bin) == 1
 
@@ -294,10 +294,10 @@ def test_evaluate_counts_a_clip_once_after_further_imports(tmp_path, monkeypatch
     sensor.run_wake(-12, 6)
     clips = [sensor.write_clip(hour, "Q") for hour in (2, 3, 4)]
     if first_step != "scan":
-        import_clips(clips, sensor.directory, first_step == "import_with_alarms")
+        (import_with_alarms if first_step == "import_with_alarms" else import_clips)(clips, sensor.directory)
     sensor.run_wake(6, 7)
     for hour, raises_alarms in enumerate((False, True, False), 7):
-        import_clips(clips[:repeated_count], sensor.directory, raises_alarms)
+        (import_with_alarms if raises_alarms else import_clips)(clips[:repeated_count], sensor.directory)
         sensor.run_wake(hour, hour + 1)
     sensor.import_labels(1)
     sensor.fetch_labels(12)
@@ -318,7 +318,7 @@ def import_clips_of_three_nights(directory, monkeypatch, letters, imported, is_s
         clips += paths if is_scanned else [path.rename(directory / "card" / path.name) for path in paths]
         sensor.run_wake(24 * day + 8, 24 * day + 32 if day < 2 else 61)
     sensor.run_wake(61, 66)
-    import_clips(clips, sensor.directory, True)
+    import_with_alarms(clips, sensor.directory)
     for hour in (66, 71):
         sensor.run_wake(hour, hour + 5)
     return read_journals(sensor, 72)
@@ -359,7 +359,7 @@ def test_an_import_counts_clips_that_a_scan_found_after_their_night(
     sensor.run_wake(8, 32)
     copies = [sensor.write_clip(hour, "L") for hour in (3, 4)]
     sensor.run_wake(13, 14)
-    import_clips([own, *copies], sensor.directory, True)
+    import_with_alarms([own, *copies], sensor.directory)
     sensor.run_wake(14, 15)
     if is_journal_replaced:
         sensor.machine.boot()
@@ -374,7 +374,7 @@ def test_an_import_of_a_first_scans_clips_counts_each_clip_once(tmp_path, monkey
     clips = [sensor.write_clip(hour, letter) for hour, letter in enumerate("QQQLL")]
     sensor.run_wake(8, 9)
     for hour, imported in enumerate((clips[3:], clips), 9):
-        import_clips(imported, sensor.directory, True)
+        import_with_alarms(imported, sensor.directory)
         sensor.run_wake(hour, hour + 1)
     sensor.run_wake(11, 12)
     assert summarize_nights(read_journals(sensor, 12)) == [(5, False)]

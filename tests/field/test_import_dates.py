@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from maskvote.sensor.clip_import import import_clips
+from tests.field.file_operations import import_with_alarms
 from tests.field.recording_sensor import RecordingSensor, convert_hour
 from tests.field.test_clip_identity import list_entries
 
@@ -24,7 +24,7 @@ def download_clips(sensor, directory, hours):
 
 
 def import_and_report(sensor, directory, hour, corrects_dates=False):
-    import_clips([directory], sensor.directory, True, corrects_dates)
+    import_with_alarms([directory], sensor.directory, corrects_dates)
     sensor.run_wake(hour, hour + 1)
     sensor.run_wake(hour + 1, hour + 2)
 
@@ -120,7 +120,7 @@ def test_a_second_import_corrects_a_single_night(tmp_path, monkeypatch):
 @known_issue
 def test_imported_nights_before_an_evaluated_one_raise_their_alarm(tmp_path, monkeypatch):
     sensor = RecordingSensor(tmp_path, monkeypatch)
-    import_clips([sensor.write_clip(74, "Q")], sensor.directory, True)
+    import_with_alarms([sensor.write_clip(74, "Q")], sensor.directory)
     sensor.run_wake(80, 81)
     download_clips(sensor, tmp_path / "download", NIGHT_HOURS)
     import_and_report(sensor, tmp_path / "download", 82)

@@ -68,7 +68,9 @@ def test_the_leader_does_not_refuse_an_id_that_a_follower_has_listed(monkeypatch
 
 
 @pytest.mark.parametrize(
-    "seed", [318, pytest.param(531, marks=known_issue)], ids=["missed alarm", "false alarm"]
+    "seed",
+    [318, 6165, pytest.param(531, marks=known_issue)],
+    ids=["missed alarm", "step after a clip", "false alarm"],
 )
 def test_plain_files_give_the_right_alarms_under_clock_faults(tmp_path, monkeypatch, seed):
     result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", False)

@@ -13,7 +13,7 @@ from maskvote.cloud.field.sensor_nights import group_scored_batches
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.reports import UNKNOWN_STAMP, BatchSource
-from maskvote.sensor import boot_clock, clip_dates
+from maskvote.sensor import boot_clock, clip_dates, clip_history
 from maskvote.sensor.clip_import import import_clips
 from tests.field.recording_sensor import RecordingSensor, convert_hour
 from tests.field.test_clip_identity import list_entries, read_journals
@@ -106,6 +106,61 @@ def test_time_stamps_date_clips_of_earlier_nights(tmp_path, monkeypatch, caplog,
     sensor.run_wake(6)
     (event,) = sensor.list_alarm_events()
     assert (event.state.name, event.start_s, caplog.text) == ("LEAK", convert_hour(-46), "")
+
+
+@pytest.mark.parametrize("mode", ["once", "scans"])
+@pytest.mark.parametrize("error_days", [-7300, -30, -5, 30])
+def test_late_time_stamps_count_whatever_the_sensors_clock_says(tmp_path, monkeypatch, mode, error_days):
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.clock_error_s = 86400 * error_days
+    for hour in (54, 78):
+        sensor.run_wake(hour)
+    for hour in (2, 26, 50, 74):
+        stamp_clip(sensor.write_clip(hour, "L"), hour)
+    for hour in (79, 80):
+        sensor.run_wake(hour, hour + 1)
+    expected = {load_calendar().get_night(convert_hour(hour)): 1 for hour in (2, 26, 50, 74)}
+    assert (count_clips_by_night(sensor, 81), sensor.list_states()) == (expected, ["LEAK"])
+
+
+@pytest.mark.parametrize("arrival", ["first_scan", "old_file_time", "new_file_time", "import"])
+def test_a_stamp_that_follows_its_clips_scan_still_dates_it(tmp_path, monkeypatch, arrival):
+    sensor, hours = RecordingSensor(tmp_path, monkeypatch), (2, 26, 50)
+    if arrival != "first_scan":
+        sensor.run_wake(53, 54)
+    clips = [
+        sensor.write_clip(hour, "L", round(3600 * (53.5 - hour)) * (arrival == "new_file_time"))
+        for hour in hours
+    ]
+    if arrival == "import":
+        import_clips(clips, sensor.directory)
+    for hour in (54, 59):
+        sensor.run_wake(hour, hour + 5)
+    assert sensor.list_states() == []
+    for clip, hour in zip(clips, hours, strict=True):
+        stamp_clip(clip, hour)
+    for hour in (64, 65):
+        sensor.run_wake(hour, hour + 1)
+    expected = {load_calendar().get_night(convert_hour(hour)): 1 for hour in hours}
+    assert (count_clips_by_night(sensor, 66), sensor.list_states()) == (expected, ["LEAK"])
+
+
+@pytest.mark.parametrize("is_older_sensor", [False, True])
+@pytest.mark.parametrize("clips_per_scan", [1, 4])
+def test_late_plain_files_keep_their_nights_only_for_an_older_sensor(
+    tmp_path, monkeypatch, is_older_sensor, clips_per_scan
+):
+    if is_older_sensor:
+        monkeypatch.setattr(clip_history, "is_backlog", lambda *_: False)
+    sensor = RecordingSensor(tmp_path, monkeypatch, "scans")
+    sensor.run_wake(78)
+    for day in range(4):
+        sensor.write_clip(24 * day + 2, "L")
+        if (day + 1) % clips_per_scan == 0:
+            sensor.run_wake(78.1 + day / 10)
+    sensor.run_wake(83)
+    assert len(count_clips_by_night(sensor, 84)) == (4 if is_older_sensor else 1)
+    assert sensor.list_states() == ["LEAK"] * is_older_sensor
 
 
 @pytest.mark.parametrize("error_hours", [-500_000, 720], ids=["unset", "ahead"])

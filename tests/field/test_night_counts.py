@@ -3,7 +3,7 @@
 import pytest
 
 from maskvote.protocol.reports import THRESHOLD_BIN
-from maskvote.sensor.clip_import import import_clips
+from tests.field.file_operations import import_with_alarms
 from tests.field.recording_sensor import DAY_S, FIRST_DAY_S, HOUR_S, RecordingSensor
 from tests.field.test_forged_time import start_lying
 
@@ -45,7 +45,7 @@ def test_a_wake_after_an_outage_delivers_old_nights(sensor):
 def test_late_clips_revise_their_night_after_a_power_cut_during_the_wake(sensor, is_interrupted):
     """Without the import, these files equal those of a recorder whose clock has stepped back."""
     sensor.run_nights(["L", "L", "L", "Q", "Q", ""])
-    import_clips([sensor.write_clip(hour, "L") for hour in (99, 100)], sensor.directory, raises_alarms=True)
+    import_with_alarms([sensor.write_clip(hour, "L") for hour in (99, 100)], sensor.directory)
     if is_interrupted:
         sensor.skip_to(173)
         sensor.cluster.radio.loss_rate = 1.0

@@ -129,7 +129,7 @@ def test_old_clips_get_the_labels_of_their_file_times(tmp_path, monkeypatch, is_
         sensor.write_clip(hour + 0.5, "Q")
     if is_imported:  # The sensor has already scanned them as if they were new.
         assert not any(sensor.fetch_labels(195).values())
-        import_clips([sensor.directory], sensor.directory, False)
+        import_clips([sensor.directory], sensor.directory)
     assert sensor.import_labels(10) == sensor.fetch_labels(200)
 
 

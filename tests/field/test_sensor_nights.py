@@ -10,6 +10,7 @@ from maskvote.cloud.state import commands
 from maskvote.sensor import clip_history
 from maskvote.sensor.clip_import import import_clips
 from maskvote.sensor.reporter import Reporter
+from tests.field.file_operations import import_with_alarms
 from tests.field.recording_sensor import RecordingSensor, convert_hour
 
 
@@ -113,7 +114,7 @@ def test_an_import_of_scanned_nights_makes_the_next_one_await_no_clips(tmp_path,
     for hour in (2, 3, 26, 27):
         sensor.write_clip(hour, "L")
     sensor.run_wake(30, 32)
-    import_clips([sensor.directory], sensor.directory, True)
+    import_with_alarms([sensor.directory], sensor.directory)
     sensor.run_wake(32, 54)
     sensor.run_nights(["LL"], first_day=2)
     assert sensor.list_states() == ["LEAK"]
@@ -173,7 +174,7 @@ def test_copies_of_scanned_clips_change_no_alarm_after_the_recorder_stops(sensor
 def test_unknown_old_leak_clips_start_an_alarm_only_if_their_import_says_so(sensor, raises_alarms, expected):
     for day in range(4):
         path = sensor.write_clip(24 * day - 118, "L", name="../{hour:g}.wav")
-        assert import_clips([path], sensor.directory, raises_alarms) == 1
+        assert (import_with_alarms if raises_alarms else import_clips)([path], sensor.directory) == 1
         sensor.run_wake(24 * day + 6)
     assert sensor.list_states() == expected
 

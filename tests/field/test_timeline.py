@@ -106,10 +106,9 @@ def test_a_step_of_the_recorder_gives_no_clip_a_range_without_its_time(wake_hour
     assert len({date.night for date in dates}) == 10
 
 
-def test_files_that_come_late_count_in_the_night_of_their_scans_and_get_no_label_of_it():
+def test_files_that_come_late_keep_their_nights():
     dates = date_scans([(255, []), (255.1, [122, 146]), (255.2, [170]), (255.3, [194]), (255.4, [194.1])])
-    assert [date.night - FIRST_DAY for date in dates] == [11] * 5
-    assert all(date.clip_times.earliest_s <= ORIGIN_S + 195 * HOUR_S for date in dates)
+    assert [date.night - FIRST_DAY for date in dates] == [5, 6, 7, 8, 8]
 
 
 def test_copied_old_clips_are_outliers_without_the_label_of_their_arrival():

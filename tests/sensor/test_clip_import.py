@@ -33,13 +33,13 @@ def test_an_import_keeps_file_times_and_neither_repeats_nor_overwrites_a_clip(tm
     for content in ("first", "second", "first"):
         (tmp_path / "a.wav").write_text(content)
         os.utime(tmp_path / "a.wav", (5000, 5000))
-        arguments = [sys.executable, "-m", "maskvote", "sensor", "import", "sensor.toml", "a.wav", "--alarms"]
+        arguments = [sys.executable, "-m", "maskvote", "sensor", "import", "sensor.toml", "a.wav"]
         subprocess.run(arguments, check=True, cwd=tmp_path)
     clips = sorted((tmp_path / "recordings").rglob("*.wav"))
     assert [
         (clip.read_text(), clip.stat().st_mtime, read_stamp(clip, compute_file_hash(clip))) for clip in clips
     ] == [
-        (content, 5000, f"import alarms\n{hashlib.sha256(content.encode()).hexdigest()}\n".encode())
+        (content, 5000, f"import\n{hashlib.sha256(content.encode()).hexdigest()}\n".encode())
         for content in ("first", "second")
     ]
 
@@ -51,7 +51,7 @@ def test_one_bad_path_imports_nothing(tmp_path, name, message):
     for existing in {"good.wav", name} - {"missing.wav"}:
         (tmp_path / existing).touch()
     with pytest.raises(InputError, match=f"{name}.*{message}"):
-        import_clips([tmp_path / "good.wav", tmp_path / name], tmp_path / "recordings", False)
+        import_clips([tmp_path / "good.wav", tmp_path / name], tmp_path / "recordings")
     assert not (tmp_path / "recordings").exists()
 
 
@@ -67,7 +67,7 @@ def test_the_owner_and_group_of_the_recordings_can_read_an_import_of_private_fil
     os.chown(directory, *owner)
     previous_umask = os.umask(0o077)
     try:
-        import_clips([tmp_path / "archive"], root, False)
+        import_clips([tmp_path / "archive"], root)
     finally:
         os.umask(previous_umask)
     created = list(directory.rglob("*"))
@@ -89,7 +89,7 @@ def test_an_import_lets_nobody_else_read_a_private_clip(tmp_path, monkeypatch, c
     if is_foreign_group:
         os.chown(root, 4001, 4002)
         monkeypatch.setattr(os, "fchown", Mock(side_effect=PermissionError))
-    import_clips([source], root, False)
+    import_clips([source], root)
     assert (root / "imported" / "a.wav").stat().st_mode & 0o777 == (0o600 if is_foreign_group else 0o640)
 
 
@@ -102,7 +102,7 @@ def test_the_group_can_read_an_import_behind_a_symbolic_link(tmp_path):
     (root / "imported").symlink_to(tmp_path / "disk")
     previous_umask = os.umask(0o077)
     try:
-        import_clips([tmp_path / "archive"], root, False)
+        import_clips([tmp_path / "archive"], root)
     finally:
         os.umask(previous_umask)
     assert (tmp_path / "disk" / "night").stat().st_mode & 0o050 == 0o050

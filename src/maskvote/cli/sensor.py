@@ -33,21 +33,18 @@ def run_sensor_command(
 def run_import_command(
     config: Annotated[Path, typer.Argument(help="The sensor's configuration file.")],
     paths: Annotated[list[Path], typer.Argument(help="Clips, or directories of clips.")],
-    raises_alarms: Annotated[
-        bool, typer.Option("--alarms", help="Let these clips start and end alarms.")
-    ] = False,
     corrects_dates: Annotated[
         bool,
         typer.Option("--correct-dates", help="Replace the dates of imported clips that have this audio."),
     ] = False,
 ) -> None:
-    """Add old clips to a sensor. They train the model, and are dated by their names or modification times."""
+    """Add old clips to a sensor. They are dated by their names or modification times, and raise no alarm."""
     from maskvote.protocol.config import load_config
     from maskvote.sensor.clip_import import import_clips
     from maskvote.sensor.config import SensorConfig
 
     directory = load_config(config, SensorConfig).recordings_directory
-    print(f"Clips imported into {directory}: {import_clips(paths, directory, raises_alarms, corrects_dates)}")
+    print(f"Clips imported into {directory}: {import_clips(paths, directory, corrects_dates)}")
 
 
 def run_image_command(

@@ -4,7 +4,7 @@ A night is an estimate, since an alarm must start whatever the clocks say. A ran
 recorded facts allow, since no label is better than a wrong one. An offset is the true time less a file time.
 
 Invariant: a night depends only on the batch, on the timeline's times of its stamps, and for plain files on
-the two adjacent scans. No date depends on another date, so all of them can be computed at once.
+the adjacent scans. No date depends on another date, so all of them can be computed at once.
 """
 
 import math
@@ -51,6 +51,7 @@ class _Scan(NamedTuple):
     """Plain files from `first_file_s` to `last_file_s` appeared between `start` and `end`.
 
     `start` is None if no earlier scan bounds them. At `end`, the sensor's clock had `clock_offset_s`.
+    The files from `backlog_start_s` on have come late.
     """
 
     start: ScanTime | None
@@ -59,6 +60,7 @@ class _Scan(NamedTuple):
     last_file_s: int
     clock_offset_s: int
     is_clock_measured: bool
+    backlog_start_s: float = math.inf
 
     @property
     def bounds(self) -> ClipTimes:
@@ -72,6 +74,11 @@ class _Scan(NamedTuple):
     @property
     def file_offsets(self) -> range:
         return self.get_offsets(self.first_file_s, self.last_file_s)
+
+    @property
+    def is_backdated(self) -> bool:
+        offsets_s = self.file_offsets
+        return self.first_file_s > 0 and offsets_s.start > 0 and self.clock_offset_s not in offsets_s
 
     @property
     def recorder_offsets(self) -> range:
@@ -99,6 +106,7 @@ def date_batches(timeline: Timeline, batches: Sequence[Batch], calendar: NightCa
         scan if scan.is_clock_measured else _date_scan(timeline, group, previous.clock_offset_s)
         for group, (previous, scan) in zip(groups[1:], pairwise(scans), strict=True)
     ]
+    scans = _mark_backlogs(scans)
     history, neighbors = _summarize_recorder(scans, groups), [None, *scans, None]
     scanned_dates = (
         _date_plain_files(batch, scans[index], neighbors[index], neighbors[index + 2], history, calendar)
@@ -138,11 +146,32 @@ def _date_scan(timeline: Timeline, batches: list[Batch], previous_offset_s: int 
     return _Scan(
         start=timeline.date_scan(first.start) if first.start.boot else None,
         end=end,
-        first_file_s=min(batch.declared_start_s for batch in batches),
+        first_file_s=min(filter(None, (batch.declared_start_s for batch in batches)), default=0),
         last_file_s=max(batch.declared_end_s for batch in batches),
         clock_offset_s=0 if is_right else offset_s,
         is_clock_measured=range_s <= (MAX_DAILY_INTERVAL_S if is_right else MAX_MEASUREMENT_RANGE_S),
     )
+
+
+def _mark_backlogs(scans: list[_Scan]) -> list[_Scan]:
+    """Sensors up to 0.5.0 ignore time stamps, so the files of a recorder that delivers late keep their times.
+
+    Those appear faster than they were recorded, after the previous clip. Later sensors declare no such times.
+    """
+    runs, marked = list[list[_Scan]](), list[_Scan]()
+    for scan in scans:
+        last = runs[-1][-1] if runs else None
+        is_close = last is not None and scan.end.estimate_s - last.end.estimate_s < MIN_NIGHT_DISTANCE_S
+        if last is None or not (is_close and last.is_backdated and scan.is_backdated):
+            runs.append([])
+        runs[-1].append(scan)
+    for run in runs:
+        start, span_s = run[0].start, run[-1].last_file_s - run[0].first_file_s
+        is_backlog = start and span_s > run[-1].end.estimate_s - start.estimate_s + MIN_NIGHT_DISTANCE_S
+        previous_s = marked[-1].last_file_s if marked else 0
+        is_late = is_backlog and run[0].is_backdated
+        marked += [scan._replace(backlog_start_s=previous_s + 1) for scan in run] if is_late else run
+    return marked
 
 
 def _date_plain_files(
@@ -174,6 +203,9 @@ def _date_plain_files(
     is_recorder_wrong = any(
         max(item.start, allowed.start) < min(item.stop, allowed.stop) for item in neighbor_offsets
     )
+    if not offsets_s and scan.backlog_start_s <= first_s <= bounds.earliest_s:
+        night = calendar.get_night((first_s + last_s) // 2)
+        return BatchDate(night, first_s, bounds._replace(earliest_s=first_s))
     if not offsets_s:
         # These may also be old recordings, which must not get the label of their arrival.
         times = bounds if is_recorder_wrong else bounds._replace(earliest_s=min(bounds.earliest_s, first_s))
@@ -181,7 +213,7 @@ def _date_plain_files(
         return BatchDate(calendar.get_night(time_s), time_s, times, is_confirmed=False)
     is_recording = following is not None and 0 < following.first_file_s - last_s < SCHEDULE_JITTER_S
     if previous and not is_recording:
-        previous_s = previous.first_file_s + previous_offset_s
+        previous_s = previous.first_file_s + previous_offset_s * (previous_offset_s in previous.file_offsets)
         offsets_s.sort(key=lambda offset_s: _rank_time(first_s + offset_s, scan, previous_s))
     time_s = max(0, first_s + offsets_s[0])
     times = _bound_file_times(batch, scan, candidates_s, history.schedule_times_s)
@@ -210,7 +242,8 @@ def _estimate_time_s(batch: Batch, scan: _Scan, calendar: NightCalendar) -> int:
         calendar.get_day(end_s - USUAL_RECORDING_HOUR * HOUR_S), USUAL_RECORDING_HOUR
     )
     start_s = scan.start.first_planned_s if scan.start else 0
-    return min(max(usual_s - (scan.last_file_s - batch.declared_end_s), start_s), end_s)
+    age_s = scan.last_file_s - batch.declared_end_s if batch.declared_start_s else 0
+    return min(max(usual_s - age_s, start_s), end_s)
 
 
 def _summarize_recorder(scans: list[_Scan], groups: list[list[Batch]]) -> _RecorderHistory:

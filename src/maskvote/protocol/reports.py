@@ -38,7 +38,7 @@ IMPORT_START = Stamp(0, 1)
 
 
 class BatchSource(IntEnum):
-    """IMPORT_WITH_ALARMS is also the source of the clips whose stamp files state a time."""
+    """IMPORT_WITH_ALARMS: stamp files state the times, or a release up to 0.5.0 has imported the clips."""
 
     STAMPS = 0
     FILE_TIMES = 1

@@ -25,6 +25,7 @@ class Arrival(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False
     """A clip appeared between `start` and `end`, and its file declares `time_s`. See Batch.
 
     The wall clock showed `start_clock_minutes` at `start`. It is 0 in the records of releases up to 0.5.0.
+    With `is_in_backlog`, its batch declares no time, so that only the scans date it.
     """
 
     source: BatchSource
@@ -33,6 +34,7 @@ class Arrival(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False
     time_s: int
     clock_minutes: int = 0
     start_clock_minutes: int = 0
+    is_in_backlog: bool = False
 
 
 def split_arrivals(arrivals: Sequence[Arrival]) -> list[slice]:

@@ -1,13 +1,13 @@
 """What a sensor records about the time of a new clip (sensor.md, "Live clips and imports")."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from maskvote.field.night_calendar import DAY_S
 from maskvote.field.nights import MAX_NIGHT_AGE
 from maskvote.protocol.field_messages import MIN_LABEL_START
-from maskvote.protocol.reports import IMPORT_START, MAX_FILE_TIME_S, UNKNOWN_STAMP, BatchSource
+from maskvote.protocol.reports import IMPORT_START, MAX_FILE_TIME_S, UNKNOWN_STAMP, BatchSource, Stamp
 from maskvote.runtime.host import Host
 from maskvote.runtime.logs import logger
 from maskvote.sensor.batching import Arrival
@@ -24,6 +24,7 @@ from maskvote.sensor.stamp_files import (
 )
 
 MAX_FILE_DELAY_S = 600  # A file appears after the time in its name.
+BACKLOG_MINUTES = 360
 KEPT_DATES_WARNING = (
     "%d clips were already imported with other times, and keep those; "
     "`maskvote sensor import --correct-dates` replaces them"
@@ -56,17 +57,57 @@ class ScanClocks:
         time_s, journal = _limit_time_s(file.time_s if stamped_s is None else stamped_s), self._journal
         clock_minutes = self._clock_s // 60, journal.last_scan_clock_minutes
         arrival = Arrival(BatchSource.FILE_TIMES, self.stamp, journal.last_scan, time_s, *clock_minutes)
-        # A stamped time counts as it is unless the scans can check it, or it is that of an unset clock.
-        if stamped_s is not None and stamped_s >= MIN_LABEL_START.timestamp():
-            is_late = arrival.start == UNKNOWN_STAMP or is_backdated(arrival)
-            if is_late and stamped_s <= self._clock_s + MAX_FILE_DELAY_S:
+        if stamped_s is not None and stamped_s >= MIN_LABEL_START.timestamp():  # or else its clock is unset
+            is_future = stamped_s > self._clock_s + MAX_FILE_DELAY_S
+            if not is_future and (arrival.start == UNKNOWN_STAMP or is_backdated(arrival)):
                 return _declare_time(BatchSource.IMPORT_WITH_ALARMS, stamped_s)
+            # Only the cloud knows which clock is wrong. The clip may be late, so the last scan is no bound.
+            if is_future or arrival.start.boot != arrival.end.boot:
+                return replace(arrival, start=UNKNOWN_STAMP)
         if self._is_first and stamped_s is None:
             if self._import_offset_s is None:
                 return replace(arrival, start=IMPORT_START)
             if not 0 <= self._clock_s - file.time_s < DAY_S:
                 return _declare_time(BatchSource.IMPORT_WITH_ALARMS, file.time_s - self._import_offset_s)
         return arrival
+
+    def apply_late_stamp(self, record: ClipRecord, file: ClipFile, stamp: bytes) -> Arrival | None:
+        """Return the new arrival of a clip that has lacked a capture stamp, if `stamp` changes its date."""
+        if is_capture_stamp(record.stamp) or not is_capture_stamp(stamp):
+            return None
+        arrival, stamped_s = self.date_clip(file, stamp), parse_capture_time_s(stamp)
+        if stamped_s is None or stamped_s < MIN_LABEL_START.timestamp():
+            return arrival if arrival.source == BatchSource.STAMPS and can_import(record) else None
+        return (
+            arrival
+            if can_import(record) or abs(stamped_s - record.arrival.time_s) > MAX_FILE_DELAY_S
+            else None
+        )
+
+
+def is_backlog(arrivals: Iterable[Arrival], now: Stamp) -> bool:
+    """Whether the latest backdated files of `arrivals` have appeared faster than they were recorded.
+
+    The cloud would date them by their file times, as it must for sensors up to 0.5.0 (field/dating.py).
+    """
+    recent = [
+        arrival
+        for arrival in arrivals
+        if now.minutes - arrival.end.minutes <= BACKLOG_MINUTES
+        and is_backdated(arrival)
+        and _is_interval_known(arrival)
+    ]
+    times_s = [arrival.time_s for arrival in recent]
+    elapsed_minutes = max((now.minutes - arrival.start.minutes for arrival in recent), default=0)
+    return max(times_s, default=0) - min(times_s, default=0) > 60 * (elapsed_minutes + BACKLOG_MINUTES // 2)
+
+
+def _is_interval_known(arrival: Arrival) -> bool:
+    """Unless the wall clock confirms the stamps, nights may have passed without power."""
+    error_minutes = (
+        arrival.clock_minutes - arrival.start_clock_minutes - (arrival.end.minutes - arrival.start.minutes)
+    )
+    return arrival.start.boot == arrival.end.boot or 60 * abs(error_minutes) <= MAX_FILE_DELAY_S
 
 
 def read_clock_s(host: Host) -> int:

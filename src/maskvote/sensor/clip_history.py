@@ -36,6 +36,7 @@ from maskvote.sensor.clip_dates import (
     can_import,
     date_import,
     is_backdated,
+    is_backlog,
     log_new_records,
     read_clock_s,
 )
@@ -110,7 +111,10 @@ class ClipHistory:
                 stamp = read_stamp(self._directory / file.name, file.clip.file_hash)
                 is_unchanged = record is not None and _is_clip_unchanged(record.file, file)
                 # A recorder that reuses a name writes the next capture stamp beside the previous clip.
-                if record is not None and is_unchanged and not parse_import_stamp(stamp):
+                is_late = (
+                    record is not None and is_capture_stamp(stamp) and not is_capture_stamp(record.stamp)
+                )
+                if record is not None and is_unchanged and not (is_late or parse_import_stamp(stamp)):
                     restamped[key] = replace(record, file=file)
                 else:
                     new_stamps[key] = stamp
@@ -241,11 +245,12 @@ class ClipHistory:
 
     def _get_arrival(self, record: ClipRecord) -> Arrival:
         """A live clip of an earlier journal stays live, although its stamps date nothing in this one."""
-        if record.journal_id == self._journal.journal_id or record.arrival.source >= BatchSource.IMPORT:
-            return record.arrival
+        arrival = replace(record.arrival, time_s=0) if record.arrival.is_in_backlog else record.arrival
+        if record.journal_id == self._journal.journal_id or arrival.source >= BatchSource.IMPORT:
+            return arrival
         now, clock_minutes = self._journal.get_stamp(), read_clock_s(self._host) // 60
         start = IMPORT_START if record.arrival.start == IMPORT_START else UNKNOWN_STAMP
-        return Arrival(BatchSource.FILE_TIMES, now, start, record.arrival.time_s, clock_minutes)
+        return Arrival(BatchSource.FILE_TIMES, now, start, arrival.time_s, clock_minutes)
 
     def _is_batch_due(self, first: Arrival, batch: Batch) -> bool:
         """A batch that could start an alarm closes at once, unless many have closed recently."""
@@ -264,8 +269,10 @@ class ClipHistory:
     def _add_records(self, listed: dict[int, ListedClip], new_stamps: dict[int, bytes]) -> None:
         """`new_stamps` has the stamp of each listed file that is new or has changed, by key."""
         records, journal, known = self._records, self._journal, defaultdict[Hashable, list[int]](list)
-        has_imports = any(map(parse_import_stamp, new_stamps.values()))
-        copies = self._group_keys() if has_imports else defaultdict[RecordingId, list[int]](list)
+        may_change_dates = any(
+            stamp and (key in records or parse_import_stamp(stamp)) for key, stamp in new_stamps.items()
+        )
+        copies = self._group_keys() if may_change_dates else defaultdict[RecordingId, list[int]](list)
         unstamped = {key: listed[key][0] for key, stamp in new_stamps.items() if not stamp}
         copied_keys, replaced_numbers = match_directory_copy(records, unstamped), set[int | None]()
 
@@ -314,6 +321,12 @@ class ClipHistory:
                 self._save_record(original_key, None)
                 original = replace(original, needs_rescoring=self._get_batch_number(original) is not None)
             imported = None if is_stale else self._import_record(original, file, stamp)
+            if (
+                original_key == key
+                and not is_stale
+                and (late := clocks.apply_late_stamp(original, file, stamp))
+            ):
+                imported = ClipRecord(file, late, stamp, journal.journal_id)
             if parse_import_stamp(stamp) and parse_import_stamp(original.stamp) and not corrects_date(stamp):
                 kept_date_count += abs(file.time_s - original.arrival.time_s) > MAX_FILE_DELAY_S
             if imported is not None:
@@ -325,6 +338,13 @@ class ClipHistory:
                     if other in records and records[other].recording_id == original.recording_id:
                         save_record(other, replace(imported, file=records[other].file))
             save_record(key, imported or replace(original, file=file))
+        current = (record.arrival for record in records.values() if record.journal_id == journal.journal_id)
+        if any(is_backdated(record.arrival) for record in added) and is_backlog(current, now):
+            for key, record in list(records.items()):
+                if record.batch_number is None and is_backdated(record.arrival):
+                    self._save_record(
+                        key, replace(record, arrival=replace(record.arrival, is_in_backlog=True))
+                    )
         self._withdraw_batches({number for number in replaced_numbers if number is not None})
         journal.save_counter()  # After a power cut, no later stamp precedes those of these records.
         log_new_records(added, read_clock_s(self._host))

@@ -28,18 +28,12 @@ from maskvote.sensor.stamp_files import (
 IMPORT_DIRECTORY_NAME = "imported"
 
 
-def import_clips(
-    paths: Sequence[Path],
-    recordings_directory: Path,
-    raises_alarms: bool = False,
-    corrects_dates: bool = False,
-) -> int:
+def import_clips(paths: Sequence[Path], recordings_directory: Path, corrects_dates: bool = False) -> int:
     """Return the number of clips in `paths`. Those outside `recordings_directory` are copied into it.
 
     A clip in that directory keeps a stamp that still dates it. With `corrects_dates`, the file times replace
     those of all imported clips that have the same audio.
     """
-    source = BatchSource.IMPORT_WITH_ALARMS if raises_alarms else BatchSource.IMPORT
     clips, root = [clip for path in paths for clip in _list_clips(path)], recordings_directory.resolve()
     kept_date_count, base = 0, next(filter(os.path.exists, (root, *root.parents)))
     base_status, path = base.stat(), root
@@ -48,12 +42,16 @@ def import_clips(
         held = iterate_clip_files(root, lambda *_: None) if corrects_dates else ()
         for path in [root / name for _, name in held]:
             if path.is_file() and (file_hash := compute_file_hash(path)) in corrections:
-                _write_stamp(path, ImportStamp(source, file_hash, corrections[file_hash]), base_status)
+                _write_stamp(
+                    path, ImportStamp(BatchSource.IMPORT, file_hash, corrections[file_hash]), base_status
+                )
         for path, name in clips:
             is_inside, file_hash = path.parent.resolve().is_relative_to(root), compute_file_hash(path)
             target = path if is_inside else _select_target(path, root, name)
             target.parent.mkdir(parents=True, exist_ok=True)
-            _write_stamp(target, ImportStamp(source, file_hash, corrections.get(file_hash)), base_status)
+            _write_stamp(
+                target, ImportStamp(BatchSource.IMPORT, file_hash, corrections.get(file_hash)), base_status
+            )
             for copied in () if is_inside else (target, *target.parents):
                 if base in copied.parents and copied.exists() and copied.resolve() == copied:
                     _grant_read_access(copied, base_status)

@@ -8,6 +8,7 @@ import hashlib
 import math
 import os
 import re
+from codecs import BOM_UTF8
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
@@ -24,7 +25,7 @@ _UPTIME_STAMP = re.compile(rb"\s*[0-9a-f-]+\s+[\d.]+(?!\S)")
 
 
 class ImportStamp(NamedTuple):
-    """`file_hash` is empty if release 0.4.0 wrote the stamp."""
+    """`file_hash` is empty if release 0.4.0 wrote the stamp. Only releases up to 0.5.0 import with alarms."""
 
     source: BatchSource
     file_hash: bytes
@@ -69,7 +70,9 @@ def parse_import_stamp(stamp: bytes) -> ImportStamp | None:
 def parse_capture_time_s(stamp: bytes) -> int | None:
     """Return the Unix time of a `stamp` that states one. A time without a zone is ambiguous."""
     with suppress(ValueError):
-        if (value := datetime.fromisoformat(stamp.decode("utf-8-sig").strip())).tzinfo is not None:
+        if (
+            value := datetime.fromisoformat(stamp.removeprefix(BOM_UTF8).decode().strip())
+        ).tzinfo is not None:
             return math.floor(value.timestamp())
     return None
 
