@@ -10,6 +10,7 @@ from maskvote.cloud.field import update_priorities
 from maskvote.cloud.field.stored_nights import NIGHT_TABLE
 from maskvote.cloud.reports import upload_lanes
 from maskvote.field.night_calendar import DAY_S
+from maskvote.runtime.host import InlineWorker
 from maskvote.runtime.store import find_damaged_rows
 from tests.field import random_histories
 from tests.field.alarm_harness import MIDNIGHT_S, AlarmCluster, create_batch, get_time_s
@@ -166,3 +167,20 @@ def test_a_preview_has_the_records_night_in_a_history_of_clock_faults(tmp_path, 
     random_histories.run_history(sensor, random_histories.generate_history(seed), mode, random.Random(seed))
     counts = recorder.compare_with_record(sensor.cluster.clouds[0].node)
     assert counts["previewed_reports"] and not counts["wrong_previews"]
+
+
+def test_a_workers_result_that_replaces_a_preview_delays_no_alarm(monkeypatch):
+    """The job has read the record before the first loud night came."""
+    cluster = PreviewingCluster(monkeypatch)
+    for cloud in cluster.clouds[1:]:
+        cloud.kill()
+    node = cluster.get_node(0)
+    updates = node.field.monitor._updates
+    node.host.background_workers = [worker := InlineWorker(node.host.clock, 4.0)]
+    updates._submit_small_records(iter([(0, update_priorities.QueueKind.BACKGROUND)]))
+    worker.delay_s = 0.0
+    for day in (-2, -1, 0):
+        report_at_once(cluster, {0: "L"}, day)
+        cluster.get_relay(0).queue._sensors[0].suspect_bits = 0  # It sends no urgent upload.
+        cluster.scheduler.run_for(4.5 if day == -2 else 2)
+    assert cluster.list_history(cloud=0) == ["1 leak"]

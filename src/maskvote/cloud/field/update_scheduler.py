@@ -227,6 +227,8 @@ class UpdateScheduler:
                 self.queues.remove_sensor(sensor, *QueueKind)
             elif records.has_large_record(sensor):
                 self.queues.remove_sensor(sensor, *SMALL_KINDS, QueueKind.LARGE_REQUIRED)
+            else:  # The result has replaced any preview of the later reports, so no further one may apply.
+                records.announce_pending_reports(np.array([sensor], np.intp))
         return batch_count if analysis is None else 0
 
     def _finish_task(self, task: AnalysisTask) -> bool:

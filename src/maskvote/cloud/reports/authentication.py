@@ -45,7 +45,7 @@ _decode_uploads = msgspec.msgpack.Decoder(list[KeyedUpload]).decode
 
 
 def authenticate_encoded_uploads(
-    data: bytes, token_keys: TokenKeySet, time_zone: str
+    data: bytes, token_keys: TokenKeySet, time_zone: str | None
 ) -> list[Authentication]:
     """MessagePack takes a tenth of the time of pickle for these."""
     return authenticate_uploads(_decode_uploads(data), token_keys, time_zone)

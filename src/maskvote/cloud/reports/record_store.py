@@ -78,6 +78,13 @@ class RecordTable(ReplicatedTable):
         if not migrate_deferred_reports(self._host, self.pending, self._sensor_count):
             self._handle_loss(None)
 
+    def load_digests(self, sensor_count: int) -> None:
+        """It also announces the pending reports of those sensors, whose records' sizes it now knows."""
+        start = self._next_loaded_key
+        super().load_digests(sensor_count)
+        if len(sensors := self.pending.list_sensors(start, self._next_loaded_key)):
+            self.announce_pending_reports(sensors)
+
     def announce_pending_reports(self, sensors: NDArray[np.intp]) -> None:
         self._announce_reports(sensors, np.zeros(len(sensors), np.int64))
 

@@ -151,8 +151,8 @@ class SegmentLog:
     def has_reports(self, sensor: int) -> bool:
         return sensor < len(self._sensors) and bool(self._sensors["last_id"][sensor])
 
-    def list_sensors(self) -> NDArray[np.intp]:
-        return np.flatnonzero(self._sensors["last_id"])
+    def list_sensors(self, start: int = 0, stop: int | None = None) -> NDArray[np.intp]:
+        return start + np.flatnonzero(self._sensors["last_id"][start:stop])
 
     def get_weights(self, sensors: NDArray[np.integer]) -> NDArray[np.int32]:
         """Return the total weight of each sensor's pending reports."""

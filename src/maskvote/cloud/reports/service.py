@@ -252,7 +252,6 @@ class ReportService:
             self._host.clock.call_later(0, self._load_tables)
             return
         self.catch_up.is_loaded = True
-        self.records.announce_pending_reports(self.records.pending.list_sensors())
         self.handle_log_change()
         while self._load_callbacks:
             self._load_callbacks.pop(0)()

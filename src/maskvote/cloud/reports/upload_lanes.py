@@ -124,22 +124,22 @@ class UploadLanes:
         if not started:
             return False
         keyed = [queued.prepared.keyed for queued in started if queued.prepared]
-        token_keys, time_zone = self._admission.tokens.get_key_set(), self._admission.get_time_zone()
+        is_pooled, token_keys = size_bytes > MAX_INLINE_SIZE_BYTES, self._admission.tokens.get_key_set()
+        has_backlog = is_pooled or not all(queued.upload.is_complete for queued in started)
+        # An urgent report gets no preview, so that no wrong one can delay its alarm.
+        time_zone = self._admission.get_time_zone() if has_backlog and not started[0].lane.is_urgent else None
 
         def finish_job(results: list[Authentication] | None) -> None:
             self._job_count -= 1
             self._set_results(started, results or authenticate_uploads(keyed, token_keys))
             self._schedule_step()
 
-        if size_bytes > MAX_INLINE_SIZE_BYTES:
+        if is_pooled:
             self._job_count += 1
             arguments = msgspec.msgpack.encode(keyed), token_keys, time_zone
             self._workers.submit_job(authenticate_encoded_uploads, arguments, JOB_TIMEOUT_S, finish_job)
         else:
-            has_backlog = not all(queued.upload.is_complete or queued.lane.is_urgent for queued in started)
-            self._set_results(
-                started, authenticate_uploads(keyed, token_keys, time_zone if has_backlog else None)
-            )
+            self._set_results(started, authenticate_uploads(keyed, token_keys, time_zone))
         return True
 
     def _take_turns(self, lanes: dict[Lane, None]) -> Iterator[QueuedUpload]:
