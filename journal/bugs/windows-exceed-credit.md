@@ -22,6 +22,9 @@ These are single runs. The first row's left cell has misses per period, and the 
 
 The plan now counts on windows only if one fits five sixths of the saved airtime. Otherwise gateways use unicast, and a fleet whose downloads would exceed 11 h is refused. A cluster that has such a fleet already keeps its windows as a last resort.
 
+A sweep of random accepted settings then found a fourth cause, in 2 of 25 runs. Where windows are 1,200 s apart and polls 10 or 11 h, the last sensors to poll after a rollback had room for one window or none.
+Their downloads exhausted the airtime, and up to 4 sensors waited 13.6 h. A plan without the wake-up signal now leaves nine window intervals of the 12 h, which costs such fleets up to 22% more polls. Both runs then kept P10.
+
 | Option | Result |
 |---|---|
 | Only the refusal | It would refuse that fleet, and any with several slow channels |

@@ -38,3 +38,10 @@ def test_no_fragment_is_dropped_at_a_low_duty_cycle_long_after_the_announcement(
     assert any(isinstance(decode_frame(data), Fragment) for _, data in network.frames)
     assert not network.gateways[0].host.counters["broadcast_frames_dropped"]
     assert agent.host.counters["broadcasts_received"] == 1
+
+
+def test_without_the_signal_the_last_poll_leaves_time_for_windows_and_a_download():
+    assert create_planner([1874, 804], **SLOW_LINK).rollout.compute_poll_interval_s(3600) == pytest.approx(
+        9 * 3600
+    )
+    assert create_planner([25_000] * 2, **UNLICENSED).rollout.compute_poll_interval_s(3600) == 11 * 3600

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.training.cohort import Indexes
+from maskvote.training.cohort import MAX_SLEEP_FACTOR, Indexes
 from maskvote.training.plan_broadcast import (
     ROLLOUT_WINDOW_COUNT,
     estimate_window_s,
@@ -28,6 +28,7 @@ from maskvote.training.plan_radio import (
     compute_spacings,
     estimate_downlink_airtimes,
 )
+from maskvote.training.plan_signal import plan_signal
 
 # Unless the gateways need more, a sensor polls once in the shorter of these times.
 POLL_INTERVAL_PERIODS, POLL_INTERVAL_S = 44, 6 * 3600.0
@@ -39,6 +40,8 @@ POLL_DUTY_SHARE, MIN_SPARE_DUTY_SHARE = 0.2, 0.1
 MAX_POLL_BUDGET_SHARE = 0.25  # of a sensor's budget, at a configured interval
 LISTENING_BITS = 140  # per exchange
 MIN_ROLLOUT_PERIODS = 0.7
+# The last sensors to poll need this many window intervals: for windows, and then for a deferred download.
+LAST_POLL_WINDOW_COUNT = ROLLOUT_WINDOW_COUNT + 3
 
 
 class RolloutEstimate(NamedTuple):
@@ -109,7 +112,16 @@ class RolloutPlanner:
         light_s = min(saturated_s / LIGHT_POLL_DUTY_SHARE, MAX_POLL_INTERVAL_PERIODS * round_period_s)
         preferred_s = min(max(POLL_INTERVAL_PERIODS * round_period_s, light_s), POLL_INTERVAL_S)
         interval_s = self._radio.poll_interval_s or max(preferred_s, saturated_s / POLL_DUTY_SHARE)
+        interval_s = min(interval_s, self._compute_max_interval_s(round_period_s))
         return min(max(interval_s, self.min_rollout_s), MAX_POLL_INTERVAL_S)
+
+    def _compute_max_interval_s(self, round_period_s: float) -> float:
+        """Without the wake-up signal, a rollback's windows follow each poll, and must end in 12 h."""
+        if not self._has_windows or plan_signal(self._radio) is not None:
+            return MAX_POLL_INTERVAL_S
+        window_interval_s = select_window_interval_s(self._radio, self._airtimes.release_s, round_period_s)
+        limit_s = MAX_SLEEP_FACTOR * MAX_POLL_INTERVAL_S - LAST_POLL_WINDOW_COUNT * window_interval_s
+        return min(limit_s, MAX_POLL_INTERVAL_S)
 
     def compute_first_contact_s(self) -> float:
         """Polls matter only at a gateway with so many sensors that their interval is the longest."""
@@ -165,7 +177,7 @@ class RolloutPlanner:
 
     def validate_rollout(self) -> None:
         """Raise InputError unless a release reaches every sensor within the longest poll interval (P10)."""
-        if self.min_rollout_s <= MAX_POLL_INTERVAL_S:
+        if self.min_rollout_s <= (max_interval_s := self._compute_max_interval_s(0.0)):
             return
         gateway, radio = int(self._rollouts_s.argmax()), self._radio
         adopted_count = int(self._adopted_counts[gateway])
@@ -183,11 +195,11 @@ class RolloutPlanner:
             if radio.gateway_duty_cycle < 1
             else "use more radio channels"
         )
-        max_count = int(count * MAX_POLL_INTERVAL_S / self.min_rollout_s)
+        max_count = int(count * max_interval_s / self.min_rollout_s)
         failover = f" ({adopted_count:,} of them after a failover)" if adopted_count else ""
         raise InputError(
             f"a release would take {format_duration(self.min_rollout_s)} to reach the {count:,} sensors of "
-            f"gateway {gateway}{failover}{method}, and may take {format_duration(MAX_POLL_INTERVAL_S)}; "
+            f"gateway {gateway}{failover}{method}, and may take {format_duration(max_interval_s)}; "
             f"{', '.join(remedies)}, or let that gateway serve at most {max_count:,} sensors"
         )
 
