@@ -67,7 +67,7 @@ def run_init_command(
     gateway_duty_cycle: GatewayDutyCycle = DEFAULT_DUTY_CYCLE,
     broadcast_address: BroadcastAddress = None,
     has_common_channel: CommonChannel = True,
-    has_broadcast_rounds: BroadcastRounds = False,
+    has_broadcast_rounds: BroadcastRounds = True,
     time_zone: Annotated[
         str | None,
         typer.Option(envvar="MASKVOTE_TIME_ZONE", help="Such as Europe/Oslo. Default: this machine's."),

@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from maskvote.model.settings import MAX_WIDTH, Recipe
 from maskvote.training.plan_radio import DEFAULT_CHECK_INTERVAL_S, DEFAULT_DUTY_CYCLE, MIN_DUTY_CYCLE
+from maskvote.training.plan_signal import MAX_POLLER_SHARE
 from maskvote.training.round_counts import choose_min_round_count
 
 MAX_SENSOR_COUNT = 2_000_000
@@ -98,7 +99,7 @@ class RadioTable(Table, frozen=True, kw_only=True):
     gateway_duty_cycle: Annotated[float, Meta(ge=MIN_DUTY_CYCLE, le=1)] = DEFAULT_DUTY_CYCLE
     broadcast: bool = True
     common_channel: bool = True
-    broadcast_rounds: bool = False
+    broadcast_rounds: bool | None = None  # None: unless too many sensors cannot receive them
     check_interval_s: Annotated[int, Meta(ge=0, le=86400)] = DEFAULT_CHECK_INTERVAL_S
     polling_share: Share = 0.0
     slow_share: Share = 0.0
@@ -111,6 +112,11 @@ class RadioTable(Table, frozen=True, kw_only=True):
     def count_broadcast_channels(self) -> int:
         """Broadcasts use the channels from 0 on."""
         return 1 if self.common_channel else self.channel_count
+
+    def has_broadcast_rounds(self) -> bool:
+        if self.broadcast_rounds is None:
+            return self.slow_share + self.polling_share < MAX_POLLER_SHARE
+        return self.broadcast_rounds
 
 
 class BackhaulTable(Table, frozen=True, kw_only=True):

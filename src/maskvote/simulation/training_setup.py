@@ -79,7 +79,7 @@ def plan_scenario(
         BROADCAST_ADDRESS if table.broadcast else "",
         configured_check_interval_s=table.check_interval_s,
         has_common_channel=table.common_channel,
-        has_broadcast_rounds=table.broadcast_rounds,
+        has_broadcast_rounds=table.has_broadcast_rounds(),
     )
     cells = registry.get_cells()
     is_automatic = scenario.rounds is None and settings.round_count == scenario.get_round_count()
