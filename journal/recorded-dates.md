@@ -41,7 +41,7 @@ Of several offsets that fit, the one that keeps the previous clip's time of day 
 | Seeds from 6001 | Wrong alarm lists | Missed continuing leaks | Wrong labels | Missing labels of one day |
 |---|---|---|---|---|
 | Plain files, 200 histories, 0.5.0 | 4 | 0 | 0 | 522 of 4,128 |
-| Plain files, now | 4 | 0 | 0 | 541 of 4,128 |
+| Plain files, now | 4 | 0 | 0 | 532 of 4,128 |
 | Stamps with `--once`, 80 histories, 0.5.0 | 2 | 0 | 0 | 228 of 1,667 |
 | Stamps with `--once`, now | 1 | 0 | 0 | 229 of 1,667 |
 
