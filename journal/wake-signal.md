@@ -37,6 +37,7 @@ The figures are from a separate event simulation of `metro.toml`, without crypto
 - **Any number of pages.** Sensor indexes with a common stride, as when districts are assigned in turn, filled a few pages and left the others empty: 10 of 1,048 entries fit. The count is now a prime, and several are tried.
 - **One buffer of fragments for both gateways.** A lying primary could sign wrong fragments under the honest object's ID, and spoil the standby's. Each gateway now has its own.
 - **Signalling only from the latest due time on.** Delayed rounds move that time, and sensors that held the earlier one found silence. In a fleet of 3,000, the last sensors then waited 1.1 h for their next check.
+- **The check's phase from the latest time token.** One late token moved a gateway's checks away from the fleet's, and made each of its sensors calibrate again. The least delayed of 60 tokens now counts.
 - **The same phase for windows and occasions.** With equal intervals, every window of a gateway would meet an occasion. Windows now keep a third of the common divisor away.
 
 ## After a power cut
@@ -49,8 +50,9 @@ Every sensor fetches when it starts. When a district of 25,000 restarted at once
 | The gateway signals when it sees many collisions | A gateway on UDP sees none |
 | **Scan first, and fetch with a doubling probability; ten such fetches start the signal** | Chosen. A single restart costs 8 to 15 minutes and under 1 s of samples (C), and only in districts from 2,300 sensors on |
 
-Measured with `maskvote load-test`, seed 6001, two districts of 25,000, 10% loss, outages of 190 s for 40% of the time, and a power cut in round 3: half of the sensors had a reply or a header after 0.03 h, 90% after 0.14 h and 99% after 0.40 h.
-About 400 of them had fetched by then. The times came from a temporary hook in the simulated sensor, since the history does not record headers.
+Measured with `maskvote load-test`, seed 6001, two districts of 25,000, 10% loss, outages of 190 s for 40% of the time, and a power cut in round 3: half of the sensors had a reply or a header after 0.03 h, 90% after 0.14 h and 99% after 0.38 h.
+About 400 of them had fetched by then. A first version spread the fetches over 6 h from the header on. Their replies took 7% of the gateway's time and the signal 5%, so after 20 minutes the duty cycle suppressed replies, and a round stayed open for over 9 periods.
+The fetches now start after the signal, and spread over up to 11 h. The times came from a temporary hook in the simulated sensor, since the history does not record headers.
 
 ## Not built
 

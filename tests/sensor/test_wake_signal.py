@@ -151,6 +151,17 @@ def test_a_sensor_that_has_lost_its_clock_gets_it_with_its_next_fetch():
     assert agent.release == network.release and len(network.transmissions) == datagram_count
 
 
+def test_the_check_follows_the_clouds_clock_but_not_a_late_token():
+    network = SignalNetwork()
+    intake = network.gateways[0].node.intake
+    intake.reports.contacts.set_cloud_time(int(network.clock.time_s) + 10 * OCCASION_S)
+    assert intake.signal_news.get_settings().check_phase == 50
+    token_s = int(network.clock.time_s) + 10 * OCCASION_S
+    network.clock.advance_time(5 * OCCASION_S)
+    intake.reports.contacts.set_cloud_time(token_s)
+    assert intake.signal_news.get_settings().check_phase == 50
+
+
 def test_a_missed_check_moves_to_the_next_occasion():
     network, agent = prepare_rollback()
     network.roll_back()

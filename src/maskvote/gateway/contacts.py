@@ -1,6 +1,7 @@
 """Each sensor's last fetch, dated with the time of the cloud's latest token."""
 
 import struct
+from collections import deque
 from collections.abc import Callable, Container
 
 from maskvote.protocol.device_status import encode_device_row
@@ -11,6 +12,7 @@ from maskvote.runtime.store import scan_intact_rows
 
 CONTACT_TABLE = "sensor_contacts"
 CONTACT_RESOLUTION_S = 6 * 3600
+RETAINED_TOKEN_COUNT = 60
 WRITE_DELAY_S = 1.0  # The next fetch replaces a lost contact, so no reply waits for its sync.
 # No page has this cursor. It exceeds all others, so it wins the cloud's merge with a row of the same second.
 UNCONFIRMED_LABEL_CURSOR = 2**32 - 1
@@ -33,6 +35,7 @@ class ContactLog:
         self._unsaved: set[int] = set()
         self._offset_s = host.schedule_clock.get_time_s() - host.duration_clock.get_time_s()
         self._last_step_s: int | None = None  # of the cloud's time; None before the first token
+        self._token_offsets_s: deque[float] = deque(maxlen=RETAINED_TOKEN_COUNT)  # from `duration_clock`
         self._recent_sensors: set[int] = set()  # with a contact since that step
 
     @property
@@ -42,8 +45,13 @@ class ContactLog:
     def get_time_s(self) -> int:
         return limit_time_s(self._offset_s + self._host.duration_clock.get_time_s())
 
+    def estimate_cloud_offset_s(self) -> float:
+        """Return the cloud's clock less `duration_clock`, by the least delayed of the recent tokens."""
+        return max(self._token_offsets_s, default=self._offset_s)
+
     def set_cloud_time(self, time_s: int) -> None:
         """Correct the contacts that this gateway's own clock has dated, or a step that is now undone."""
+        self._token_offsets_s.append(time_s - self._host.duration_clock.get_time_s())
         step_s, last_step_s = time_s - self.get_time_s(), self._last_step_s
         if abs(step_s) <= MAX_CLOCK_DIFFERENCE_S / 2:
             self._last_step_s = last_step_s or 0

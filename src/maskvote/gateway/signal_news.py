@@ -125,10 +125,8 @@ class SignalNews:
         """Each gateway's check is its first occasion in a check interval of the cloud's clock."""
         plan = self.plan
         assert plan is not None
-        phase = (
-            round((self._windows.get_time_s() - self._contacts.get_time_s()) / plan.interval_s)
-            % plan.check_length
-        )
+        lead_s = self._windows.offset_s - self._contacts.estimate_cloud_offset_s()
+        phase = round(lead_s / plan.interval_s) % plan.check_length
         ticks = math.floor(plan.signal_s * TICKS_PER_SECOND)
         # In a scan's first interval, as many sensors fetch as the channel carries.
         scan_length = min(
