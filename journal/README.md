@@ -45,6 +45,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 ## Radio and sensors
 
 - [One revision of the sensor protocol](protocol-revision.md)
+- [The revision for signals, models and keys](protocol-revision-3.md)
 - [Format 2 of the sensor protocol](sensor-protocol-2.md)
 - [A CoAP and OSCORE path of our own](oscore-fast-path.md)
 - [Session keys without stored counters](session-keys.md)
@@ -65,6 +66,8 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [The gateways' duty cycle](duty-cycle.md)
 - [Broadcast releases](broadcast.md)
 - [Where a broadcast's time goes](broadcast-timing.md)
+- [A wake-up signal that is silent without news](wake-signal.md)
+- [One broadcast of each round's version](broadcast-rounds.md)
 - [A later release against the held one](release-deltas.md)
 - [An airtime ledger that holds against an outside meter](airtime-ledger.md)
 - [A signed limit on the sleep](sleep-limit.md)

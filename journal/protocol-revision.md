@@ -48,17 +48,4 @@ The gateway's monotonic clock and its usage figure serve only the airtime ledger
 
 ## Reserved layouts
 
-These numbers and layouts are assigned. No gateway sends them, and gateways ignore the request kinds that are marked *Reserved*.
-
-| Reply kind | Content |
-|---|---|
-| 16 schedule | seconds to the next schedule's first round (varint) |
-| 17 settings | certificate; model ID (varint); the model's settings and version 0, signed under `"maskvote settings 1"` |
-| 18 root successor | generation (varint), public key (32), signer (1: 0 the previous root key, 1 the recovery key), signature (64) under `"maskvote root 1"` |
-
-Bit 4 of a certificate's flags says that a **model ID** (varint) follows them. The signed string then has the next format digit, and the ID (4) after the cluster ID. The first model's ID is 0, and is omitted.
-
-| Request kind | Content |
-|---|---|
-| 5 models | the held model's ID (varint), then 4 bytes of each further specification hash that the sensor supports. *Reserved* |
-| 6 root | the generation of the held root key (varint). *Reserved* |
+This revision reserved sections for a schedule's start, a second model and a new root key. No program sent them, and [the next revision](protocol-revision-3.md) has replaced their layouts.
