@@ -24,7 +24,7 @@ and deletes each named record whose checksum differs. A seal starts with 4 bytes
 | A counter in the other directory | Only flash with two directories has one, and it does not say which records are stale |
 | A numbered attribute on each record, without a second commit | 14 bytes per record would let littlefs split a directory at 2 KiB blocks, and a deletion has no attribute |
 
-**What remains.** A block that is lost whole takes its seals with it. And without directories, littlefs splits the root into several pairs, of which only one has the seal:
-at 512-byte blocks, 4 of 700 random bit flips brought back earlier content. With directories, none of 3,500 did.
+**What remains.** A block that is lost whole takes its seals with it. With directories, none of 3,500 random bit flips brought back earlier content.
+A flash without directories gets no seals. We first gave it one, but littlefs splits the root into several pairs, so 4 of 700 flips still did at 512-byte blocks, and every save wore blocks 0 and 1.
 
 **Tests.** `tests/firmware/test_seals.py`.

@@ -8,7 +8,7 @@ import pytest
 
 from tests.firmware.board import Status
 from tests.firmware.layers import start_layers
-from tests.firmware.test_storage import start_with_flash
+from tests.firmware.test_storage import fill_records, start_with_flash
 
 RECORD_SIZES_BYTES = {"a_record": 20, "e_record": 200, "k_record": 120, "l_record": 600, "s_record": 5000}
 SAVE_COUNT, DAMAGE_COUNT = 80, 100
@@ -69,7 +69,7 @@ def test_no_flipped_bit_or_unreadable_unit_brings_back_earlier_content(geometry,
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_no_earlier_content_returns_in_a_split_root_directory():
+def test_no_earlier_content_returns_without_directories():
     damage_metadata((512, 16), has_ecc=False)
 
 
@@ -80,6 +80,14 @@ def test_no_earlier_content_returns_after_the_loss_of_a_whole_block():
         sensor.save_record("record", content := rng.randbytes(200))
     sensor.flash.erase_block(sensor.flash.data.index(content) // 4096 * 4096)
     count_lost_records(sensor, {"record": content})
+
+
+def test_no_seal_wears_the_first_blocks_of_a_flash_without_directories():
+    sensor, rng = start_with_flash((1024, 16)), random.Random(0)
+    fill_records(sensor, rng)
+    superblock = sensor.flash.data[: 2 * 1024]
+    assert all(sensor.save_record("windows", rng.randbytes(100)) for _ in range(20))
+    assert sensor.flash.data[: 2 * 1024] == superblock
 
 
 def test_only_a_seal_with_the_secret_marker_deletes_a_record():

@@ -29,7 +29,8 @@ int probe_describe_track(const maskvote_signal_track *track, uint32_t group_size
 }
 
 /* Return whether the `frames`, each after two bytes with its size, end with a valid header. Write its numbers. */
-int probe_verify_header(maskvote_span frames, maskvote_span settings_section, maskvote_span cluster_id, uint32_t *output)
+int probe_verify_header(maskvote_span frames, maskvote_span settings_section, maskvote_span cluster_id,
+                        uint32_t *output)
 {
     static maskvote_header_buffer buffer;
     maskvote_reader reader = MASKVOTE_READER(frames);

@@ -26,10 +26,11 @@ static float decode_scale(float code)
 static float compute_descriptor(const float *profile, int index)
 {
     const uint32_t period = sizeof maskvote_descriptor_cosines / sizeof *maskvote_descriptor_cosines;
+    const uint32_t frequency = maskvote_descriptor_frequencies[index];
     const float *row = profile + maskvote_descriptor_rows[index] * MASKVOTE_PROFILE_BAND_COUNT;
     float sum = 0.0f;
     for (uint32_t band = 0; band < MASKVOTE_PROFILE_BAND_COUNT; band++)
-        sum += row[band] * maskvote_descriptor_cosines[maskvote_descriptor_frequencies[index] * (2 * band + 1) % period];
+        sum += row[band] * maskvote_descriptor_cosines[frequency * (2 * band + 1) % period];
     return index == MASKVOTE_ROLLOFF_INDEX ? row[MASKVOTE_PROFILE_BAND_COUNT - 1] - sum : sum;
 }
 

@@ -127,7 +127,8 @@ float maskvote_add_soft_clip(maskvote_gradient *gradient, const float *features,
 {
     for (int feature = 0; feature < MASKVOTE_FEATURE_COUNT; feature++)
         gradient->has_invalid_clip |= !isfinite(features[feature]);
-    const int shift = (int)((gradient->clip_count + gradient->step) % (2 * MASKVOTE_MAX_SHIFT + 1)) - MASKVOTE_MAX_SHIFT;
+    const int shift =
+        (int)((gradient->clip_count + gradient->step) % (2 * MASKVOTE_MAX_SHIFT + 1)) - MASKVOTE_MAX_SHIFT;
     float logit = -INFINITY;
     int highest_view = 0;
     for (int view = MASKVOTE_VIEW_COUNT - 1; view >= 0; view--) {

@@ -67,7 +67,8 @@ static inline float *maskvote_get_layer_values(const maskvote_gradient *gradient
     return gradient->values + (maskvote_vote_starts[layer] - maskvote_vote_starts[gradient->first_layer]);
 }
 
-static inline void maskvote_add_multiple(float *targets, uint32_t stride, const float *values, float factor, uint32_t count)
+static inline void maskvote_add_multiple(float *targets, uint32_t stride, const float *values, float factor,
+                                         uint32_t count)
 {
     for (uint32_t index = 0; count--; index += stride)
         targets[index] += factor * *values++;

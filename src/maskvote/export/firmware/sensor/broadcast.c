@@ -136,7 +136,8 @@ bool maskvote_can_use_object(const maskvote_listener *listener, const maskvote_b
 void maskvote_select_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
                             const maskvote_broadcast_object *content, uint32_t origin)
 {
-    if (!listener->has_fragments || origin != workspace->origin || memcmp(content, &workspace->content, sizeof *content))
+    if (!listener->has_fragments || origin != workspace->origin ||
+        memcmp(content, &workspace->content, sizeof *content))
         maskvote_init_fragment_set(&workspace->fragments, &content->layout, workspace->buffer);
     workspace->content = *content;
     workspace->origin = origin;
@@ -250,7 +251,8 @@ maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote
     bool has_checked_fragment = false;
     listener->awaits_fragments = false;
     if (is_receiving && listener->has_fragments) {
-        has_checked_fragment = maskvote_receive_fragments(workspace, &reception, listener->checks, workspace->duration_ms);
+        has_checked_fragment =
+            maskvote_receive_fragments(workspace, &reception, listener->checks, workspace->duration_ms);
         result.has_new_release = !workspace->fragments.missing_count && maskvote_apply_object(listener, workspace);
     } else if (!is_receiving && listener->window_count) {
         start_window(listener, workspace, &reception);

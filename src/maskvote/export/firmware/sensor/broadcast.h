@@ -78,7 +78,7 @@ void maskvote_select_object(maskvote_listener *listener, maskvote_broadcast_work
  * return whether any has. */
 bool maskvote_receive_fragments(maskvote_broadcast_workspace *workspace, maskvote_reception *reception,
                                 const uint8_t *checks, uint32_t duration_ms);
-/* Return whether the complete fragments are a certified release, which is then stored. Anything else changes nothing. */
+/* Return whether the complete fragments are a certified release, which is then stored. Nothing else is. */
 bool maskvote_apply_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace);
 /* Call when the release has arrived outside the windows. */
 void maskvote_discard_windows(maskvote_listener *listener);

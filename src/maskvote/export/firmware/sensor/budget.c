@@ -104,7 +104,8 @@ maskvote_reservation maskvote_reserve_exchange(maskvote_budget *budget, const ma
 {
     const maskvote_reservation refusal = {0, 0, 0};
     const uint32_t slot = client->session->gateway->slot;
-    const uint32_t request_cost = budget->copy_count * LISTENING_BYTES + budget->timing->models->config->reply_delay_bytes +
+    const uint32_t request_cost = budget->copy_count * LISTENING_BYTES +
+                                  budget->timing->models->config->reply_delay_bytes +
                                   maskvote_get_cost_bytes(budget, request_bytes);
     /* A gateway answers a protected request once, but sends an unprotected error for each copy. */
     const uint32_t error_cost = budget->copy_count * maskvote_get_cost_bytes(budget, MASKVOTE_MAX_SHORT_REPLY_BYTES);
@@ -169,8 +170,9 @@ maskvote_reservation maskvote_reserve_listening(maskvote_budget *budget, uint32_
 void maskvote_settle_listening(maskvote_budget *budget, uint32_t slot, maskvote_reservation reservation,
                                uint32_t listening_ms)
 {
-    const float used_bytes = (float)listening_ms * get_bytes_per_ms(budget);
-    settle_reservation(budget, slot, reservation, (uint32_t)MASKVOTE_MIN(used_bytes, (float)budget->capacity_bytes) + 1);
+    const float used_bytes =
+        MASKVOTE_MIN((float)listening_ms * get_bytes_per_ms(budget), (float)budget->capacity_bytes);
+    settle_reservation(budget, slot, reservation, (uint32_t)used_bytes + 1);
 }
 
 void maskvote_apply_usage(maskvote_budget *budget, uint32_t slot, uint32_t size_bytes)

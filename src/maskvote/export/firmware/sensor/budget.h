@@ -44,8 +44,8 @@ maskvote_reservation maskvote_reserve_exchange(maskvote_budget *budget, const ma
 void maskvote_settle_reply(maskvote_budget *budget, const maskvote_client *client, maskvote_reservation reservation,
                            size_t reply_bytes);
 
-/* Durably reserve up to `duration_ms` for broadcasts, while the ledger stays within `max_share` of the budget. Write the
- * reserved time to `limit_ms`. */
+/* Durably reserve up to `duration_ms` for broadcasts, while the ledger stays within `max_share` of the budget.
+ * Write the reserved time to `limit_ms`. */
 maskvote_reservation maskvote_reserve_listening(maskvote_budget *budget, uint32_t slot, uint32_t duration_ms,
                                                 float max_share, uint32_t *limit_ms);
 void maskvote_settle_listening(maskvote_budget *budget, uint32_t slot, maskvote_reservation reservation,

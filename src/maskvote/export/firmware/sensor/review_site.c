@@ -46,7 +46,8 @@ static void compute_blended_margins(maskvote_site *site, maskvote_model_kind kin
         float highest = -INFINITY, score = 0.0f;
         load_clip(site, row, workspace->features);
         for (int start = 0; start < MASKVOTE_FEATURE_COUNT; start += MASKVOTE_VIEW_SIZE) {
-            score = maskvote_run_forward(workspace->levels, workspace->features + start, scratch->values.activations, NULL);
+            score = maskvote_run_forward(workspace->levels, workspace->features + start,
+                                         scratch->values.activations, NULL);
             highest = get_maximum(highest, score);
         }
         margins[row] = highest + steady_share * (score - highest) - threshold;

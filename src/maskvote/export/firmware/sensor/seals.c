@@ -2,7 +2,10 @@
  *
  * littlefs takes a commit with a wrong checksum for a torn write, and ignores it and all later ones of its directory.
  * So each save is followed by a second commit, which replaces the directory's seal. An ignored seal is still on the
- * flash, and a search for its bytes finds it. */
+ * flash, and a search for its bytes finds it.
+ *
+ * A flash without directories has no seals. They would all be in blocks 0 and 1, which cannot be replaced, and would
+ * not cover the other pairs into which littlefs splits the root directory. */
 #include "clip_store.h"
 #include "config.h"
 
@@ -33,7 +36,7 @@ typedef struct {
 static const char *get_seal_name(const maskvote_storage *storage, uint32_t directory_index)
 {
     static const char names[MASKVOTE_RECORD_GROUP_COUNT][2] = {"a", "d", "j", "r"};
-    return names[directory_index * MASKVOTE_RECORD_GROUP_COUNT / MASKVOTE_MAX(storage->directory_count, 1u)];
+    return names[directory_index * MASKVOTE_RECORD_GROUP_COUNT / storage->directory_count];
 }
 
 static bool write_seal(maskvote_storage *storage, const char *name)
@@ -47,7 +50,9 @@ static bool write_seal(maskvote_storage *storage, const char *name)
 bool maskvote_save_record(maskvote_storage *storage, const char *name, const void *data, size_t size_bytes)
 {
     const maskvote_write_result result = maskvote_write_record(storage, name, data, size_bytes);
-    return result == MASKVOTE_WRITE_DONE ? write_seal(storage, name) : result == MASKVOTE_WRITE_UNCHANGED;
+    if (result == MASKVOTE_WRITE_DONE && storage->directory_count)
+        return write_seal(storage, name);
+    return result != MASKVOTE_WRITE_FAILED;
 }
 
 static void add_found_seal(maskvote_storage *storage, seal_search *search, const seal *found)
@@ -89,8 +94,10 @@ void maskvote_discard_stale_records(maskvote_storage *storage, uint32_t marker)
 {
     seal_search search = {0};
     uint32_t discarded_count = 0;
+    if (!storage->directory_count)
+        return;
     storage->seal_marker = marker;
-    for (uint32_t index = 0; index < MASKVOTE_MAX(storage->directory_count, 1u); index++) {
+    for (uint32_t index = 0; index < storage->directory_count; index++) {
         seal visible;
         maskvote_load_record(storage, get_seal_name(storage, index), &visible, sizeof visible);
         search.visible_numbers[index] = visible.number;

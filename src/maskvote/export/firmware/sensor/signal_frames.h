@@ -27,7 +27,7 @@ typedef struct {
     maskvote_span data;
 } maskvote_header_part;
 
-/* Frames that start evenly spaced from `start_ticks` after the header's start. `frame_count` is 0 if there is no run. */
+/* Frames that start evenly spaced from `start_ticks` after the header's start. An absent run has no frames. */
 typedef struct {
     uint32_t start_ticks, duration_ticks, frame_count;
     const uint8_t *hashes;

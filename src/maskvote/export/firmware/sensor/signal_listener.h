@@ -37,7 +37,7 @@ void maskvote_apply_signal_sections(maskvote_signal_listener *listener, uint32_t
                                     const maskvote_fetch_reply *reply, int64_t header_ms);
 
 maskvote_check_plan maskvote_plan_next_check(const maskvote_signal_listener *listener);
-/* Pay for the samples of `plan`, and return true. If it is late or unaffordable, move it to a later occasion instead. */
+/* Pay for the samples of `plan`, and return true. If it is late or unaffordable, move it to a later occasion. */
 bool maskvote_begin_check(maskvote_signal_listener *listener, const maskvote_check_plan *plan, int64_t now_ms);
 
 #endif

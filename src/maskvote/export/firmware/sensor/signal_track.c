@@ -62,8 +62,9 @@ static void calibrate_track(maskvote_signal_track *track, int64_t baseline_ms)
         (int32_t)MASKVOTE_MAX(-MASKVOTE_SIGNAL_MAX_RATE_PPB, MASKVOTE_MIN(measured_ppb, MASKVOTE_SIGNAL_MAX_RATE_PPB));
     /* A rate that has changed, as with the temperature, may do so again. */
     const int32_t change_ppb = track->is_calibrated ? rate_ppb - track->rate_ppb : 0;
-    const int32_t drift_ppb = MASKVOTE_MAX(MASKVOTE_SIGNAL_CALIBRATED_DRIFT_PPB, MASKVOTE_MAX(change_ppb, -change_ppb)) +
-                              (int32_t)divide_down((int64_t)MASKVOTE_SIGNAL_READING_ERROR_MS * BILLION, baseline_ms);
+    const int32_t drift_ppb =
+        MASKVOTE_MAX(MASKVOTE_SIGNAL_CALIBRATED_DRIFT_PPB, MASKVOTE_MAX(change_ppb, -change_ppb)) +
+        (int32_t)divide_down((int64_t)MASKVOTE_SIGNAL_READING_ERROR_MS * BILLION, baseline_ms);
     track->rate_ppb = rate_ppb;
     track->drift_ppb = MASKVOTE_MIN(drift_ppb, MASKVOTE_SIGNAL_MAX_DRIFT_PPB);
     track->anchor_ms = track->reading_ms;
@@ -74,7 +75,8 @@ static void calibrate_track(maskvote_signal_track *track, int64_t baseline_ms)
 void maskvote_record_signal_clock(maskvote_signal_track *track, int64_t now_ms, int64_t clock_ms)
 {
     const int64_t age_ms = now_ms - track->reading_ms, error_ms = clock_ms - track->clock_ms - age_ms;
-    const int64_t max_error_ms = 10 * MASKVOTE_SIGNAL_READING_ERROR_MS + apply_rate(age_ms, MASKVOTE_SIGNAL_MAX_RATE_PPB);
+    const int64_t max_error_ms =
+        10 * MASKVOTE_SIGNAL_READING_ERROR_MS + apply_rate(age_ms, MASKVOTE_SIGNAL_MAX_RATE_PPB);
     if (MASKVOTE_MAX(error_ms, -error_ms) > max_error_ms) { /* The gateway's clock has stepped. */
         restart_track(track, now_ms, clock_ms);
         return;
@@ -94,8 +96,8 @@ int64_t maskvote_get_occasion_ms(const maskvote_signal_track *track)
 maskvote_sample_plan maskvote_plan_samples(const maskvote_signal_track *track, uint32_t group_size)
 {
     const int64_t occasion_ms = maskvote_get_occasion_ms(track);
-    const uint32_t uncertainty_ms = MASKVOTE_SIGNAL_READING_ERROR_MS +
-                                    (uint32_t)apply_rate(MASKVOTE_MAX(occasion_ms - track->reading_ms, 0), track->drift_ppb);
+    const int64_t age_ms = MASKVOTE_MAX(occasion_ms - track->reading_ms, 0);
+    const uint32_t uncertainty_ms = MASKVOTE_SIGNAL_READING_ERROR_MS + (uint32_t)apply_rate(age_ms, track->drift_ppb);
     const uint32_t gap_ms =
         (uint32_t)maskvote_convert_ticks(track->settings.signal_ticks) / MASKVOTE_SIGNAL_SAMPLE_GAPS_PER_SIGNAL;
     const uint32_t group_count = MASKVOTE_MIN((2 * uncertainty_ms - 1) / (MASKVOTE_SIGNAL_POSITION_GAPS * gap_ms) + 1,
@@ -129,7 +131,8 @@ void maskvote_record_silence(maskvote_signal_track *track)
 {
     const int64_t due = MASKVOTE_MAX(track->occasion + 1, track->due_occasion);
     const int64_t check = find_check(&track->settings, track->occasion + 1);
-    set_occasion(track, due < track->due_occasion + MASKVOTE_SIGNAL_DUE_OCCASION_COUNT ? MASKVOTE_MIN(check, due) : check);
+    const bool is_release_due = due < track->due_occasion + MASKVOTE_SIGNAL_DUE_OCCASION_COUNT;
+    set_occasion(track, is_release_due ? MASKVOTE_MIN(check, due) : check);
 }
 
 void maskvote_record_news(maskvote_signal_track *track, uint32_t news_id, uint32_t due_occasions)

@@ -125,7 +125,8 @@ static maskvote_status claim_storage(maskvote_storage *storage, const maskvote_c
 {
     owner_record stored, expected = {STATE_FORMAT, MASKVOTE_CLIP_CAPACITY, config->sensor_index, {0}, {0}};
     memcpy(expected.cluster_id, config->cluster_id.data, sizeof expected.cluster_id);
-    memcpy(expected.model_id, config->model_id.data, MASKVOTE_MIN(sizeof expected.model_id, config->model_id.size_bytes));
+    memcpy(expected.model_id, config->model_id.data,
+           MASKVOTE_MIN(sizeof expected.model_id, config->model_id.size_bytes));
     if (!maskvote_load_record(storage, MASKVOTE_OWNER_RECORD, &stored, sizeof stored)) {
         maskvote_save_record(storage, MASKVOTE_OWNER_RECORD, &expected, sizeof expected);
         return MASKVOTE_OK;

@@ -22,7 +22,8 @@ const char *maskvote_describe_status(maskvote_status status)
     case MASKVOTE_WRONG_MODEL:
         return "the library was exported from another cluster's model than the image's";
     case MASKVOTE_MISSING_RADIO_FUNCTION:
-        return "send_datagram or receive_datagram is NULL, or detect_carrier lacks receive_broadcast or suspend_receiver";
+        return "send_datagram or receive_datagram is NULL, or detect_carrier lacks "
+               "receive_broadcast or suspend_receiver";
     case MASKVOTE_MISSING_FLASH_FUNCTION:
         return "read_flash, program_flash or erase_flash is NULL";
     case MASKVOTE_MISSING_INPUT_FUNCTION:

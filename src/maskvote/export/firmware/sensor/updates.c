@@ -94,8 +94,8 @@ static bool compute_offer_hash(model_offer *offer, const uint8_t *levels)
                                  sizeof offer->hash);
 }
 
-/* Return the domain in `buffer`. The signed fields of any model but the cluster's first start with its ID, so the format
- * digit differs; see maskvote.protocol.versions.build_signature_prefix. */
+/* Return the domain in `buffer`. The signed fields of any model but the cluster's first start with its ID, so the
+ * format digit differs; see maskvote.protocol.versions.build_signature_prefix. */
 static maskvote_span build_domain(const maskvote_config *config, const char *kind, uint8_t buffer[MAX_DOMAIN_BYTES])
 {
     maskvote_writer writer = MASKVOTE_WRITER(buffer, MAX_DOMAIN_BYTES);
@@ -199,8 +199,9 @@ static maskvote_update_result apply_sounds(maskvote_models *models, const maskvo
     maskvote_write_bytes(&writer, config->model_id);
     maskvote_write_integer(&writer, record->number, 4);
     maskvote_write_bytes(&writer, MASKVOTE_SPAN(hash, sizeof hash));
-    if (!has_hash || !maskvote_is_signed_by_node(config, key_set, cloud_index, signature,
-                                                 build_domain(config, "shared clips", domain), MASKVOTE_WRITTEN(writer)))
+    if (!has_hash ||
+        !maskvote_is_signed_by_node(config, key_set, cloud_index, signature,
+                                    build_domain(config, "shared clips", domain), MASKVOTE_WRITTEN(writer)))
         return MASKVOTE_UPDATE_UNCERTIFIED;
     memcpy(record->sounds, sounds.data, sizeof record->sounds);
     if (record->number > models->sounds_number)

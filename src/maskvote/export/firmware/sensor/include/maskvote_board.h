@@ -69,9 +69,9 @@ typedef struct {
     /* Optional. Two starts with one nonzero value share a counter that has run all the time between them. */
     uint32_t counter_id;
 
-    /* Optional, for the wake-up signal; set both and receive_broadcast, or neither. Without them, or with can_power_off,
-     * the sensor learns of news only when it polls. Return whether a transmission is in progress on the broadcast channel
-     * of `gateway`. The budget allows the time of 5 bytes for it, and the receiver is off afterward. */
+    /* Optional, for the wake-up signal. Without it, or with can_power_off, the sensor learns of news only by polling.
+     * It needs receive_broadcast and suspend_receiver. Return whether a transmission is in progress on the broadcast
+     * channel of `gateway`. The budget allows the time of 5 bytes for it, and the receiver is off afterward. */
     bool (*detect_carrier)(void *context, const maskvote_gateway *gateway);
     /* Turn the receiver off, drop the frames that it holds, and sleep for `duration_ms`, which may be 0. */
     void (*suspend_receiver)(void *context, uint32_t duration_ms);

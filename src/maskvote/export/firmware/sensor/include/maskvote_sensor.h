@@ -37,8 +37,8 @@ maskvote_status maskvote_start_sensor(maskvote_sensor *sensor, const maskvote_bo
 maskvote_status maskvote_record_clip(maskvote_sensor *sensor, uint32_t sample_rate_hz, maskvote_label label,
                                      maskvote_result *result);
 
-/* Do what is due: check for the wake-up signal, receive a broadcast, or else send the reports, fetch updates, and vote if
- * invited. An unreachable gateway is no error. */
+/* Do what is due: check for the wake-up signal, receive a broadcast, or else send the reports, fetch updates, and
+ * vote if invited. An unreachable gateway is no error. */
 maskvote_status maskvote_run_wake(maskvote_sensor *sensor);
 
 /* Return the time until maskvote_run_wake is due. Each wake and each clip may change it. */
