@@ -57,12 +57,12 @@ exceeded the 8 kB that the porting guide asks for.
 
 ## The wake-up signal
 
-The signal, the model IDs and [the seals](bugs/damaged-flash-metadata.md) together took 6.4 kB of flash and 0.3 kB of RAM. A check that receives a release takes 23 million instructions.
+The signal, the model IDs and [the seals](bugs/damaged-flash-metadata.md) together took 6.4 kB of flash and 0.3 kB of RAM. Listening after a restart added 1.1 kB. A check that receives a release takes 23 million instructions.
 
 | Interface | Result |
 |---|---|
 | Return to the board's loop between the steps of a check, as windows do | The header would have to survive a recording, and each step would be as exact as that loop's timer. Not built |
-| **One blocking check, with `suspend_receiver` between its steps** | Straight-line code like the reference's generator. A board cannot record during a check, which takes up to 15 s |
+| **One blocking check, with `suspend_receiver` between its steps** | Straight-line code like the reference's generator. A board cannot record during a check, which takes up to about 20 s |
 
 The header's 16 parts each have room for a datagram, since the format does not promise equal sizes. They share their memory with the release's decoder, which runs after them.
 
@@ -75,6 +75,8 @@ The capability's two bytes pushed the signal's section out of an early fetch, an
 
 ## What the remaining features need
 
+[The measurements](../docs/reference/firmware.md#measurements) leave 21 kB of flash and 15 kB of RAM. These features need about 10 kB of each, and the reserves above have 14 kB of flash more.
+
 | Feature | Flash, kB | Source |
 |---|---|---|
 | X25519 | 0.7 | Measured; it shares the field arithmetic of Ed25519 |
@@ -83,4 +85,5 @@ The capability's two bytes pushed the signal's section out of an early fetch, an
 | Joint pass | 3 | Estimated: a larger first layer in the whitening, version 0 and the signs. It also needs about 10 kB of RAM |
 | Band levels | 0.6 | Estimated |
 
-The two directories have 513 and 231 bytes left before littlefs may split them, so the records of signed changes must be named to fall into the first, or take a block.
+With blocks of 4 KiB, the two directories have 414 and 186 bytes left before littlefs may split them. So the records of signed changes must be small and named to fall into the first, or take a block.
+A C sensor with a later model's image verifies that model's ID, but refuses a flash of the earlier model. Keeping its journal would need the deletion of the models, the vote and the clips at that start.

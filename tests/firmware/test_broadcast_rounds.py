@@ -156,6 +156,20 @@ def test_the_stored_vote_is_sent_after_an_interruption_before_its_slot(interrupt
     assert network.list_voters() and vote.endswith(network.list_event_values("vote_stored", "payload")[-1])
 
 
+def test_an_uncounted_vote_keeps_its_outcome_when_the_next_version_comes_by_broadcast():
+    network = (sensor := CVoter()).network
+    network.commit_delay_s = 3 * python_tests.PERIOD_S  # of the uncounted vote's log entry
+    run_until_event(sensor, network.list_voters)
+    round_number, received_count = network.version.number + 1, sensor.count_rounds()[0]
+    network.run_rounds(1, counted=[], changed_share=1.0)
+    network.clock.advance_time(0.1 * python_tests.PERIOD_S)
+    assert sensor.call("maskvote_run_wake") == Status.OK  # It is still invited.
+    sensor.run_until(network.version.deadline_s)
+    assert network.list_voters() and sensor.count_rounds()[0] == received_count + 1
+    run_rounds(sensor)
+    assert round_number in [number for name, number, _ in sensor.events if name == "vote_outcome"]
+
+
 def test_a_recording_before_the_decoding_makes_the_round_a_missed_one():
     run_until_event(sensor := CVoter(), lambda: sensor.receiver.intervals)
     record_clip(sensor)

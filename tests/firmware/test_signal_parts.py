@@ -124,6 +124,7 @@ def draw_header(rng):
         *rng.choice([(None, None), (release, draw_run())]),
         rng.choice([None, 0, 700]),
         *rng.choice([(None, False), (draw_run(), rng.random() < 0.5)]),
+        rng.choice([0, 7200]),
     )
 
 
@@ -137,12 +138,12 @@ def list_header_numbers(header):
         numbers += [int.from_bytes(release.object_id), release.number, *sizes_bytes]
     for run in header.fragments, header.pages:
         numbers += [run.start_ticks, run.duration_ticks, len(run.hashes)] if run else [0] * 3
-    return numbers
+    return [*numbers, header.access_s]
 
 
 @pytest.mark.parametrize("is_signed_again", [False, True], ids=["forged", "lying_gateway"])
 def test_headers_agree(library, is_signed_again):
-    rng, numbers, valid_count = random.Random(0), (c_uint32 * 14)(), 0
+    rng, numbers, valid_count = random.Random(0), (c_uint32 * 15)(), 0
     settings = create_span(signals.encode_signal_settings(draw_settings(rng)))
     for _ in range(600):
         data = signal_headers.sign_header(draw_header(rng), SIGNAL_KEY, CLUSTER_ID, GATEWAY_INDEX)

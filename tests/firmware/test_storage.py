@@ -218,8 +218,8 @@ def test_no_split_directory_takes_the_blocks_of_records():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_no_split_root_directory_takes_the_blocks_of_records():
-    """About one order in fifty fails, and each change of a record's size selects others."""
-    for seed in range(4006, 4306):
+    """About one order in a hundred fails, and each change of a record's size selects others."""
+    for seed in range(300):
         fill_records(start_with_flash((4352, 16)), random.Random(seed))
 
 

@@ -30,7 +30,7 @@ from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS
 from maskvote.protocol import broadcasts, signal_headers, signals
 from maskvote.recordings import audio, decoding
 from maskvote.release import threshold
-from maskvote.sensor import signal_check, signal_listener, signal_track
+from maskvote.sensor import signal_check, signal_listener, signal_scan, signal_track
 from maskvote.training import augmentation, local_training, review_votes, shared_sounds, vote, whitening
 
 Tables = dict[str, NDArray[np.generic]]
@@ -65,7 +65,9 @@ _MODULE_CONSTANTS = {
 _MODULE_PREFIXES = {
     review_votes: "REVIEW",
     threshold: "STATISTIC",
-    **dict.fromkeys((signals, signal_headers, signal_check, signal_listener, signal_track), "SIGNAL"),
+    **dict.fromkeys(
+        (signals, signal_headers, signal_check, signal_listener, signal_scan, signal_track), "SIGNAL"
+    ),
 }
 
 

@@ -18,6 +18,7 @@ static const struct {
     {"device", FIELD_BYTES(device)},
     {"download_", sizeof(maskvote_download)},
     {"fallback", 1},
+    {"fetch_scan", sizeof(maskvote_scan_record)},
     {"journal", FIELD_BYTES(journal.header)},
     {"ledger", 224},
     {"marker", sizeof(maskvote_key_set) + 8},

@@ -51,7 +51,7 @@ int probe_verify_header(maskvote_span frames, maskvote_span settings_section, ma
         header.release.object_id, header.release.number, header.release.layout.size_bytes,
         header.release.layout.fragment_size_bytes,
         header.fragments.start_ticks, header.fragments.duration_ticks, header.fragments.frame_count,
-        header.pages.start_ticks, header.pages.duration_ticks, header.pages.frame_count,
+        header.pages.start_ticks, header.pages.duration_ticks, header.pages.frame_count, header.access_s,
     };
     memcpy(output, numbers, sizeof numbers);
     return is_valid;

@@ -114,6 +114,8 @@ static void prepare_round_vote(maskvote_sensor *sensor)
     maskvote_record_event(sensor->board, is_received ? "round_received" : "round_missed",
                           sensor->config.gateways[slot].index, 0);
     round->stage = MASKVOTE_ROUND_ABSENT;
+    if (is_received) /* A round that is still acknowledged was pending in the announcing reply. */
+        maskvote_record_outcome(sensor, MASKVOTE_OUTCOME_PENDING);
     if (!is_received || !sensor->models.version.is_training)
         maskvote_advance_wake(&sensor->timing, round->slot_ms - maskvote_read_counter_ms(&sensor->storage));
     else if (maskvote_load_vote(sensor) || maskvote_create_vote(sensor))

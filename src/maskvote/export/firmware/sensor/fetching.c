@@ -181,6 +181,7 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
     const int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
     attempt_plan plan = plan_attempts(sensor);
     sensor->round.stage = MASKVOTE_ROUND_ABSENT;
+    sensor->signal.scan.is_active = false;
     sensor->fetch_ms = wake_ms;
     /* Only the last wake's probes are paid for, or a run's would add up, and delay the next start. */
     sensor->budget.ledger.header.probe_time_ms = 0;

@@ -126,18 +126,23 @@ void maskvote_rotate_unlogged_rounds(maskvote_sensor *sensor)
 
 void maskvote_record_outcomes(maskvote_sensor *sensor, const maskvote_fetch_reply *reply)
 {
-    maskvote_vote_record *record = &sensor->votes;
-    const uint32_t round_number = record->acknowledged_round;
-    const bool is_pending = reply->outcome == MASKVOTE_OUTCOME_PENDING;
-    if (record->unlogged_count && reply->unlogged_outcome != MASKVOTE_OUTCOME_PENDING)
+    if (sensor->votes.unlogged_count && reply->unlogged_outcome != MASKVOTE_OUTCOME_PENDING)
         settle_first_round(sensor, reply->unlogged_outcome);
     else
         maskvote_rotate_unlogged_rounds(sensor);
+    maskvote_record_outcome(sensor, reply->outcome);
+}
+
+void maskvote_record_outcome(maskvote_sensor *sensor, maskvote_outcome outcome)
+{
+    maskvote_vote_record *record = &sensor->votes;
+    const uint32_t round_number = record->acknowledged_round;
+    const bool is_pending = outcome == MASKVOTE_OUTCOME_PENDING;
     if (round_number && (!is_pending || round_number <= sensor->models.version.number)) {
         if (is_pending)
             record->unlogged_rounds[record->unlogged_count++] = round_number;
         else
-            maskvote_record_event(sensor->board, "vote_outcome", round_number, reply->outcome);
+            maskvote_record_event(sensor->board, "vote_outcome", round_number, outcome);
         if (is_pending && record->unlogged_count > MAX_ROTATED_VOTE_COUNT)
             sort_rounds(record);
         if (record->unlogged_count > MASKVOTE_MAX_UNLOGGED_VOTE_COUNT)

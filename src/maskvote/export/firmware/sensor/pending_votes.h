@@ -18,6 +18,8 @@ void maskvote_record_vote_status(maskvote_sensor *sensor, uint32_t round_number,
 
 /* An uncounted vote is declared until the log has it, since the gateway may lose its disk first. */
 void maskvote_record_outcomes(maskvote_sensor *sensor, const maskvote_fetch_reply *reply);
+/* That of the acknowledged round. Call it again if a version has arrived after the reply that had `outcome`. */
+void maskvote_record_outcome(maskvote_sensor *sensor, maskvote_outcome outcome);
 /* Declare the next one, since the declared round's entry may be damaged. */
 void maskvote_rotate_unlogged_rounds(maskvote_sensor *sensor);
 

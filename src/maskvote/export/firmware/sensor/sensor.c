@@ -20,7 +20,9 @@ maskvote_status maskvote_start_sensor(maskvote_sensor *sensor, const maskvote_bo
     maskvote_load_contacts(sensor);
     maskvote_load_paths(sensor);
     maskvote_load_vote_record(sensor);
-    sensor->awaits_first_wake = !maskvote_load_windows(sensor);
+    sensor->awaits_first_wake = !maskvote_load_windows(sensor) &&
+                                (maskvote_is_any_report_urgent(&sensor->reporter) ||
+                                 !maskvote_scan_before_fetch(&sensor->signal, &sensor->budget, &sensor->timing));
     if (sensor->awaits_first_wake)
         sensor->timing.next_wake_ms += maskvote_get_required_uptime_ms(&sensor->budget);
     maskvote_schedule_alarm_report(sensor);
@@ -65,8 +67,11 @@ maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
     if (maskvote_get_round_delay_ms(sensor) <= 0) {
         maskvote_run_round_stage(sensor);
     } else if (get_check_delay_ms(sensor, &check) <= 0) {
+        const int64_t wake_ms = sensor->timing.next_wake_ms;
         if (maskvote_run_check(sensor, &check))
             maskvote_save_clocks(sensor);
+        if (sensor->timing.next_wake_ms > wake_ms) /* A header has spread the fetches after a restart. */
+            maskvote_schedule_alarm_report(sensor);
     } else if (maskvote_get_window_delay_ms(sensor) <= 0) {
         maskvote_receive_window(sensor);
         if (!sensor->listener.awaits_fragments) /* They follow within a second. */

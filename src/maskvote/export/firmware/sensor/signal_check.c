@@ -8,6 +8,7 @@
 typedef struct {
     maskvote_sensor *sensor;
     maskvote_signal_source *source;
+    const maskvote_signal_settings *settings;
     maskvote_reception reception;
     maskvote_reservation reservation;
     bool has_carrier;       /* `reservation` is valid. */
@@ -59,14 +60,14 @@ static void start_listening_after_header(signal_check *check, uint32_t start_tic
                     check->header_start_ms + maskvote_convert_ticks(end_ticks + 1) + margin_ms + ROUNDING_MS);
 }
 
-/* One allowance serves all occasions up to the next regular check. */
+/* One allowance serves all occasions up to the next regular check. Each step of a scan has its own. */
 static void reserve_allowance(signal_check *check)
 {
     maskvote_signal_source *source = check->source;
     const uint32_t allowance_ms = maskvote_compute_allowance_ms(&check->sensor->config);
-    if (source->used_check != source->track.check)
+    if (!source->is_known || source->used_check != source->track.check)
         source->used_ms = 0;
-    source->used_check = source->track.check;
+    source->used_check = source->is_known ? source->track.check : INT64_MIN;
     check->reservation =
         maskvote_reserve_listening(&check->sensor->budget, check->reception.gateway->slot,
                                    allowance_ms - MASKVOTE_MIN(source->used_ms, allowance_ms),
@@ -84,7 +85,7 @@ static bool receive_signal(signal_check *check, maskvote_signal_frame *signal)
                     now_ms + MASKVOTE_SIGNAL_AWAITED_SIGNAL_COUNT * spacing_ms + config->broadcast_jitter_ms);
     while (maskvote_receive_frame(&check->reception, &frame)) {
         if (maskvote_parse_signal_frame(frame, signal) && signal->gateway_index == check->reception.gateway->index &&
-            signal->delay_ticks <= check->source->track.settings.signal_ticks + 1) {
+            signal->delay_ticks <= check->settings->signal_ticks + 1) {
             check->header_start_ms = (int64_t)check->reception.start_ms + maskvote_convert_ticks(signal->delay_ticks) -
                                      maskvote_compute_spacing_ms(config, frame.size_bytes);
             return true;
@@ -108,9 +109,10 @@ static bool sample_until_signal(signal_check *check, const maskvote_sample_plan 
     return false;
 }
 
+/* A sensor without a clock cannot recognize a replay. */
 static bool receive_header(signal_check *check, uint32_t header_ticks)
 {
-    const maskvote_signal_track *track = &check->source->track;
+    const maskvote_signal_source *source = check->source;
     const uint32_t gateway_index = check->reception.gateway->index;
     maskvote_header_buffer *buffer = &check->sensor->workspace.broadcast.stage.header;
     maskvote_header_part part;
@@ -120,8 +122,8 @@ static bool receive_header(signal_check *check, uint32_t header_ticks)
     while (maskvote_receive_frame(&check->reception, &frame)) {
         if (maskvote_parse_header_part(frame, &part) && part.gateway_index == gateway_index &&
             maskvote_add_header_part(buffer, &part) &&
-            maskvote_verify_header(buffer, &check->sensor->config, gateway_index, &track->settings, &check->header) &&
-            check->header.occasion == track->occasion) /* Otherwise it is a replay. */
+            maskvote_verify_header(buffer, &check->sensor->config, gateway_index, check->settings, &check->header) &&
+            (!source->is_known || check->header.occasion == source->track.occasion))
             return true;
     }
     return false;
@@ -180,41 +182,77 @@ static bool receive_release(signal_check *check)
     return true;
 }
 
-/* Return whether the sensor has all that the header offers it. */
-static bool receive_news(signal_check *check, const maskvote_signal_frame *signal)
+/* Receive all that the header offers this sensor, and end the check. */
+static void receive_news(signal_check *check)
 {
     const maskvote_signal_header *header = &check->header;
-    if (!receive_header(check, signal->header_ticks))
-        return false;
-    const bool needs_page = header->pages.frame_count && (header->pages_standby || !check->reception.gateway->slot);
+    const maskvote_gateway *gateway = check->reception.gateway;
+    const bool needs_page = header->pages.frame_count && (header->pages_standby || !gateway->slot);
     const bool has_page = !needs_page || receive_page(check);
-    return receive_release(check) && has_page;
+    if (receive_release(check) && has_page) {
+        maskvote_record_event(check->sensor->board, "news_received", gateway->index, header->news_id);
+        maskvote_record_news(&check->source->track, header->news_id, header->due_occasions);
+    } else {
+        maskvote_record_missed_news(&check->source->track);
+    }
+}
+
+static void run_regular_check(signal_check *check, const maskvote_sample_plan *samples)
+{
+    maskvote_signal_track *track = &check->source->track;
+    maskvote_signal_frame signal;
+    check->settings = &track->settings;
+    const bool has_signal = sample_until_signal(check, samples, &signal);
+    if (!check->has_carrier || (has_signal && signal.news_id == track->news_id))
+        maskvote_record_silence(track);
+    else if (has_signal && signal.news_id == check->sensor->models.release_number % RELEASE_ID_COUNT)
+        maskvote_record_news(track, signal.news_id, MASKVOTE_NOT_DUE); /* The held release is the only news. */
+    else if (has_signal && receive_header(check, signal.header_ticks))
+        receive_news(check);
+    else
+        maskvote_record_missed_news(track);
+}
+
+/* A header that spreads the fetches gives the clock, and then counts like that of a regular check. */
+static void run_scan_step(signal_check *check, maskvote_signal_scan *scan)
+{
+    maskvote_signal_source *source = check->source;
+    maskvote_wake_timing *timing = &check->sensor->timing;
+    const maskvote_sample_plan samples = maskvote_start_scan_step(scan, read_counter_ms(check));
+    maskvote_signal_frame signal;
+    check->settings = &scan->record.settings;
+    if (!sample_until_signal(check, &samples, &signal) || !receive_header(check, signal.header_ticks) ||
+        !check->header.access_s) {
+        maskvote_record_silent_step(scan, timing);
+        return;
+    }
+    /* The track starts just before the header's occasion, which is thus its first. */
+    const int64_t half_ms = maskvote_convert_ticks(check->settings->signal_ticks) / 2;
+    const int64_t occasion_ms = INT64_C(1000) * check->settings->interval_s * check->header.occasion;
+    maskvote_init_track(&source->track, check->settings, check->header_start_ms - 2 * half_ms, occasion_ms - half_ms);
+    memcpy(source->settings_id, scan->record.settings_id, sizeof source->settings_id);
+    source->track.occasion = check->header.occasion;
+    source->is_known = true;
+    scan->is_active = false;
+    /* The signal has ended by then. */
+    maskvote_spread_wake(timing, MASKVOTE_SIGNAL_MAX_SCAN_MS / 1000, (float)check->header.access_s);
+    maskvote_record_event(check->sensor->board, "scan_ended", check->reception.gateway->index, check->header.access_s);
+    receive_news(check);
 }
 
 bool maskvote_run_check(maskvote_sensor *sensor, const maskvote_check_plan *plan)
 {
-    const maskvote_gateway *gateway = &sensor->config.gateways[plan->slot];
     signal_check check = {
         .sensor = sensor,
         .source = &sensor->signal.sources[plan->slot],
-        .reception = {.board = sensor->board, .config = &sensor->config, .gateway = gateway,
+        .reception = {.board = sensor->board, .config = &sensor->config,
+                      .gateway = &sensor->config.gateways[plan->slot],
                       .datagram = sensor->workspace.broadcast.datagram},
     };
-    maskvote_signal_track *track = &check.source->track;
-    maskvote_signal_frame signal;
-    if (!maskvote_begin_check(&sensor->signal, plan, read_counter_ms(&check)))
-        return false;
-    const bool has_signal = sample_until_signal(&check, &plan->samples, &signal);
-    if (!check.has_carrier || (has_signal && signal.news_id == track->news_id)) {
-        maskvote_record_silence(track);
-    } else if (has_signal && signal.news_id == sensor->models.release_number % RELEASE_ID_COUNT) {
-        maskvote_record_news(track, signal.news_id, MASKVOTE_NOT_DUE); /* The held release is the only news. */
-    } else if (has_signal && receive_news(&check, &signal)) {
-        maskvote_record_event(sensor->board, "news_received", gateway->index, check.header.news_id);
-        maskvote_record_news(track, check.header.news_id, check.header.due_occasions);
-    } else {
-        maskvote_record_missed_news(track);
-    }
+    if (sensor->signal.scan.is_active)
+        run_scan_step(&check, &sensor->signal.scan);
+    else if (maskvote_begin_check(&sensor->signal, plan, read_counter_ms(&check)))
+        run_regular_check(&check, &plan->samples);
     suspend_until(&check, 0);
     if (check.has_carrier) {
         check.source->used_ms += check.reception.listening_ms;

@@ -11,11 +11,12 @@
 #define MAX_CHECK_INTERVAL_S 86400u
 #define STANDBY_FLAG 1u
 
-enum { RELEASE_SECTION = 1, RELEASE_DUE_SECTION = 2, PAGES_SECTION = 3 };
+enum { RELEASE_SECTION = 1, RELEASE_DUE_SECTION = 2, PAGES_SECTION = 3, ACCESS_SECTION = 6 };
 
 bool maskvote_parse_signal_settings(maskvote_span data, maskvote_signal_settings *settings)
 {
     maskvote_reader reader = MASKVOTE_READER(data);
+    memset(settings, 0, sizeof *settings); /* The padding is stored too. */
     const uint8_t *key_hash = maskvote_read_bytes(&reader, sizeof settings->key_hash);
     settings->interval_s = maskvote_read_bounded_varint(&reader, SECOND_BIT_COUNT);
     settings->check_length = maskvote_read_bounded_varint(&reader, SECOND_BIT_COUNT);
@@ -24,6 +25,8 @@ bool maskvote_parse_signal_settings(maskvote_span data, maskvote_signal_settings
     if (reader.has_failed)
         return false;
     memcpy(settings->key_hash, key_hash, sizeof settings->key_hash);
+    const uint32_t scan_length = maskvote_read_integer(&reader, 1); /* 0 if it is absent */
+    settings->scan_length = (uint8_t)MASKVOTE_MIN(scan_length, MASKVOTE_SIGNAL_MAX_SCAN_LENGTH);
     return settings->check_phase < settings->check_length &&
            settings->interval_s <= MAX_CHECK_INTERVAL_S / settings->check_length &&
            settings->signal_ticks >= MASKVOTE_SIGNAL_MIN_SIGNAL_TICKS &&
@@ -100,6 +103,7 @@ bool maskvote_parse_header_fields(maskvote_span data, maskvote_signal_header *he
         header->pages_standby = maskvote_read_integer(&reader, 1) & STANDBY_FLAG;
         is_valid &= read_run(&reader, &header->pages);
     }
+    header->access_s = maskvote_read_bounded_varint(&MASKVOTE_READER(sections[ACCESS_SECTION]), SECOND_BIT_COUNT);
     return is_valid;
 }
 

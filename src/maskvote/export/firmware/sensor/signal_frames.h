@@ -15,6 +15,7 @@
 typedef struct {
     uint32_t interval_s, check_length, check_phase, signal_ticks;
     uint8_t key_hash[MASKVOTE_SIGNAL_KEY_HASH_SIZE_BYTES];
+    uint8_t scan_length; /* A restarted sensor listens for up to so many occasions before it fetches. */
 } maskvote_signal_settings;
 
 /* The header starts `delay_ticks` after this frame's start, and its copies take `header_ticks`. */
@@ -39,6 +40,7 @@ typedef struct {
     maskvote_broadcast_object release;
     maskvote_run fragments, pages;
     uint32_t due_occasions; /* until an expected release, or MASKVOTE_NOT_DUE */
+    uint32_t access_s;      /* Restarted sensors spread their fetches over this time, unless it is 0. */
     bool pages_standby;
 } maskvote_signal_header;
 

@@ -10,8 +10,9 @@ void maskvote_start_signal_listener(maskvote_signal_listener *listener, maskvote
 {
     const maskvote_storage *storage = budget->ledger.storage;
     const float capacity_bytes = (float)budget->capacity_bytes;
+    listener->models = budget->timing->models;
     if (!storage->board->detect_carrier || storage->board->can_power_off ||
-        !maskvote_can_listen(budget->timing->models, 0))
+        !maskvote_can_listen(listener->models, 0))
         return;
     /* A start has no savings, so no number of restarts lets the samples exceed MAX_SAMPLE_SHARE of an hour's budget. */
     for (uint32_t slot = 0; slot < MASKVOTE_MAX_GATEWAY_COUNT; slot++)
@@ -21,11 +22,25 @@ void maskvote_start_signal_listener(maskvote_signal_listener *listener, maskvote
     budget->capacity_bytes = MASKVOTE_MAX(budget->capacity_bytes, 1);
 }
 
+/* A sensor that was in the open round fetches at once, so that a restart costs no vote. */
+bool maskvote_scan_before_fetch(maskvote_signal_listener *listener, maskvote_budget *budget,
+                                maskvote_wake_timing *timing)
+{
+    const int64_t now_ms = maskvote_get_time_ms(timing);
+    const bool is_voting = listener->models->version.is_training && now_ms < timing->record.deadline_ms;
+    listener->has_scanned = listener->sample_cost_ms > 0 && !is_voting && maskvote_start_scan(&listener->scan, budget);
+    if (listener->has_scanned)
+        timing->next_wake_ms = now_ms + MASKVOTE_SIGNAL_MAX_SCAN_MS;
+    return listener->has_scanned;
+}
+
 void maskvote_attach_signal_request(maskvote_signal_listener *listener, uint32_t slot, maskvote_fetch_request *request,
                                     size_t max_size_bytes)
 {
     const maskvote_signal_source *source = &listener->sources[slot];
-    const maskvote_span section = MASKVOTE_SPAN(source->settings_id, source->is_known ? sizeof source->settings_id : 0);
+    /* A zero byte in place of the ID says that the sensor has restarted, and found no signal. */
+    const maskvote_span section = source->is_known ? MASKVOTE_SPAN(source->settings_id, sizeof source->settings_id)
+                                                   : MASKVOTE_SPAN("", listener->has_scanned);
     const maskvote_span reply_limit = request->sections[MASKVOTE_REQUEST_REPLY_LIMIT];
     if (!(listener->sample_cost_ms > 0))
         return;
@@ -62,12 +77,18 @@ void maskvote_apply_signal_sections(maskvote_signal_listener *listener, uint32_t
     } else if (source->is_known) {
         maskvote_record_signal_clock(&source->track, header_ms, clock_ms);
     }
+    listener->has_scanned &= !source->is_known;
+    if (slot == 0)
+        maskvote_save_scan_settings(listener->models, source->is_known ? &source->track.settings : NULL,
+                                    source->settings_id);
 }
 
 maskvote_check_plan maskvote_plan_next_check(const maskvote_signal_listener *listener)
 {
     static const uint8_t group_sizes[] = {MASKVOTE_SIGNAL_PRIMARY_SAMPLE_COUNT, MASKVOTE_SIGNAL_STANDBY_SAMPLE_COUNT};
     maskvote_check_plan plan = {.samples.first_ms = INT64_MAX};
+    if (listener->scan.is_active)
+        return (maskvote_check_plan){.samples.first_ms = listener->scan.next_ms};
     for (uint32_t slot = 0; slot < MASKVOTE_MAX_GATEWAY_COUNT; slot++) {
         if (!listener->sources[slot].is_known)
             continue;

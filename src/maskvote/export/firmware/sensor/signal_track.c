@@ -49,7 +49,7 @@ static void restart_track(maskvote_signal_track *track, int64_t now_ms, int64_t 
 void maskvote_init_track(maskvote_signal_track *track, const maskvote_signal_settings *settings, int64_t now_ms,
                          int64_t clock_ms)
 {
-    track->settings = *settings;
+    memcpy(&track->settings, settings, sizeof *settings);
     track->news_id = MASKVOTE_NO_NEWS;
     restart_track(track, now_ms, clock_ms);
 }
@@ -93,13 +93,17 @@ int64_t maskvote_get_occasion_ms(const maskvote_signal_track *track)
     return track->reading_ms + elapsed_ms - apply_rate(elapsed_ms, track->rate_ppb);
 }
 
+uint32_t maskvote_compute_sample_gap_ms(const maskvote_signal_settings *settings)
+{
+    return (uint32_t)maskvote_convert_ticks(settings->signal_ticks) / MASKVOTE_SIGNAL_SAMPLE_GAPS_PER_SIGNAL;
+}
+
 maskvote_sample_plan maskvote_plan_samples(const maskvote_signal_track *track, uint32_t group_size)
 {
     const int64_t occasion_ms = maskvote_get_occasion_ms(track);
     const int64_t age_ms = MASKVOTE_MAX(occasion_ms - track->reading_ms, 0);
     const uint32_t uncertainty_ms = MASKVOTE_SIGNAL_READING_ERROR_MS + (uint32_t)apply_rate(age_ms, track->drift_ppb);
-    const uint32_t gap_ms =
-        (uint32_t)maskvote_convert_ticks(track->settings.signal_ticks) / MASKVOTE_SIGNAL_SAMPLE_GAPS_PER_SIGNAL;
+    const uint32_t gap_ms = maskvote_compute_sample_gap_ms(&track->settings);
     const uint32_t group_count = MASKVOTE_MIN((2 * uncertainty_ms - 1) / (MASKVOTE_SIGNAL_POSITION_GAPS * gap_ms) + 1,
                                               MASKVOTE_SIGNAL_MAX_POSITION_COUNT);
     const uint32_t duration_ms = (MASKVOTE_SIGNAL_POSITION_GAPS * (group_count - 1) + group_size - 1) * gap_ms;

@@ -34,6 +34,7 @@ void maskvote_record_signal_clock(maskvote_signal_track *track, int64_t now_ms, 
 
 /* Return when the sensor expects the middle of the next check's signal. */
 int64_t maskvote_get_occasion_ms(const maskvote_signal_track *track);
+uint32_t maskvote_compute_sample_gap_ms(const maskvote_signal_settings *settings);
 maskvote_sample_plan maskvote_plan_samples(const maskvote_signal_track *track, uint32_t group_size);
 int64_t maskvote_get_sample_ms(const maskvote_sample_plan *plan, uint32_t index);
 

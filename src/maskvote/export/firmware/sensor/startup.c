@@ -14,7 +14,7 @@
  * that can be inline, or else 8 bytes. test_storage.py compares them with the sizes of the records. */
 #define INLINE_BOUND_BYTES(size_bytes) ((size_bytes) < MASKVOTE_CACHE_SIZE_BYTES ? MASKVOTE_CACHE_SIZE_BYTES : 0u)
 #define GROUP_0_SIZE_BYTES (660u + 25 * MASKVOTE_CLIP_PAGE_COUNT + MASKVOTE_CLIP_CAPACITY)
-#define GROUP_1_SIZE_BYTES 619u
+#define GROUP_1_SIZE_BYTES 677u
 #define GROUP_2_SIZE_BYTES 876u
 #define GROUP_3_SIZE_BYTES                                                                 \
     (889u + MASKVOTE_CLIP_CAPACITY + 2 * INLINE_BOUND_BYTES(VERSION_SIZE_BYTES) +          \

@@ -105,6 +105,14 @@ void maskvote_advance_wake(maskvote_wake_timing *timing, int64_t delay_ms)
     timing->next_wake_ms = MASKVOTE_MIN(timing->next_wake_ms, wake_ms);
 }
 
+void maskvote_spread_wake(maskvote_wake_timing *timing, float start_s, float duration_s)
+{
+    const float max_sleep_s = maskvote_get_max_sleep_s(timing);
+    start_s = MASKVOTE_MIN(start_s, max_sleep_s / 2);
+    const float delay_s = start_s + MASKVOTE_MIN(duration_s, max_sleep_s - start_s) * draw_share(timing);
+    timing->next_wake_ms = maskvote_get_time_ms(timing) + maskvote_convert_to_ms(delay_s);
+}
+
 void maskvote_schedule_paged_wake(maskvote_wake_timing *timing, int64_t counter_ms)
 {
     if (counter_ms + timing->offset_ms < timing->next_wake_ms) {

@@ -48,6 +48,8 @@ void maskvote_schedule_vote_retry(maskvote_wake_timing *timing);
 /* The delay is random, since many sensors record at the same hour. */
 void maskvote_schedule_report(maskvote_wake_timing *timing);
 void maskvote_advance_wake(maskvote_wake_timing *timing, int64_t delay_ms);
+/* Move the next wake to a random time in `duration_s` from `start_s` on, within the longest sleep. */
+void maskvote_spread_wake(maskvote_wake_timing *timing, float start_s, float duration_s);
 /* Advance the next wake to the board's `counter_ms`, and repeat it each period if it fails, as for any vote. */
 void maskvote_schedule_paged_wake(maskvote_wake_timing *timing, int64_t counter_ms);
 
