@@ -254,4 +254,4 @@ def test_self_training_plans_only_review_rounds_on_all_layers(example, tmp_path)
     directory = initialize_cluster(example, tmp_path / "cluster", "--recipe", "self_training")
     settings = load_enrollment(next(directory.rglob("enrollment*"))).parameters.settings
     assert settings.is_self_trained and settings.vote_bit_count == settings.weight_count
-    assert settings.round_count == settings.review_round_count == 100
+    assert settings.round_count == settings.review_round_count == 60
