@@ -1,7 +1,6 @@
 """What honest votes look like, estimated from the trusted clips before each deadline."""
 
-from dataclasses import dataclass
-from functools import cached_property
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -43,11 +42,13 @@ class ReferenceVectors:
     max_mean_square: float
     substitute_votes: Floats
     varied_vote: Floats
+    # `basis` in multiples of 1 / BASIS_SCALE. Its product with a vote has 53 bits, in any order.
+    fixed_point_basis: NDArray[np.float64] = field(init=False)
 
-    @cached_property
-    def fixed_point_basis(self) -> NDArray[np.float64]:
-        """`basis` in multiples of 1 / BASIS_SCALE. Its product with a vote has 53 bits, in any order."""
-        return np.asarray(np.rint(self.basis.astype(np.float64) * BASIS_SCALE) / BASIS_SCALE)
+    def __post_init__(self) -> None:
+        """Round the basis while the round is prepared, which is not on the commit's path."""
+        rounded = np.rint(self.basis.astype(np.float64) * BASIS_SCALE) / BASIS_SCALE
+        object.__setattr__(self, "fixed_point_basis", rounded)
 
     def remove_basis(self, vectors: Floats) -> Floats:
         """Return the part of vectors[..., V] that is orthogonal to the basis."""
