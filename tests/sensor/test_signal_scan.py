@@ -86,6 +86,18 @@ def test_a_single_sensor_fetches_after_its_scan_within_its_budget(prepare):
     assert get_worst_hour_s(network, agent) <= 0.45 * 30
 
 
+def test_a_fetch_that_reaches_no_gateway_ends_the_scan():
+    network, agents = start_fleet(1)
+    (agent,) = cut_power(network, agents)
+    network.kill_gateway(0)
+    network.kill_gateway(1)
+    network.clock.advance_time(1)
+    agent.timing.advance_wake(0)
+    agent.scheduler.restart_timer()
+    network.clock.advance_time(HOUR_S)
+    assert len(agent.listener.receiver.sample_times_s) <= 8
+
+
 def test_a_second_restart_before_a_reply_fetches_at_once():
     network, agents = start_fleet(1)
     agents = cut_power(network, agents)

@@ -181,3 +181,17 @@ def test_broadcast_rounds_shorten_the_period_within_the_duty_cycle(vote_bit_coun
         periods_s.append(schedule.round_period_s)
         lengths.append({*plan.get_cells()["length"].tolist(), *limited.get_cells()["length"].tolist()})
     assert periods_s[0] >= 190 and periods_s[1] == 90 and lengths == [{2}, {3}]
+
+
+def test_broadcast_rounds_add_no_idle_polls():
+    sizes = np.array(draw_district_sizes(1, 20_000, 40, 1.0, 7000))
+    cells, gateways = np.stack([sizes, sizes // 60, sizes // 300], 1), [(i, (i + 1) % 40) for i in range(40)]
+    results = []
+    for has_broadcast_rounds in False, True:
+        radio = RadioSettings(
+            20000, 30, 1, 1024, 0.1, "239.255.0.1:5684", has_broadcast_rounds=has_broadcast_rounds
+        )
+        planner = Planner(cells, gateways, radio, estimate_airtimes(radio, 4642, 15074))
+        schedule = planner.choose_valid_schedule(build_phases(60, 35), None, None)
+        results.append((schedule.round_period_s, planner.estimate_cost(schedule).poll_interval_s))
+    assert results[1][0] < results[0][0] / 2 and results[1][1] >= results[0][1]

@@ -62,6 +62,7 @@ class Fetcher:
         """Send the due reports, and apply a reply. Return it with its gateway's index."""
         link, plan = self.link, self._plan_attempts()
         self.rounds.discard_plan()
+        self.signal.end_scan()
         urgent = [] if link.timing.is_in_outage else self.reporter.list_urgent_gateways()
         for index in link.failover.list_gateways(plan[0][0]):
             link.clients[index].is_urgent = index in self.reporter.list_urgent_gateways()

@@ -120,11 +120,15 @@ class SignalListener:
         self._scan, self._has_scanned, timing.next_wake_s = scan, True, now_s + MAX_SCAN_MS / 1000
         return True
 
+    def end_scan(self) -> None:
+        """Call this when a fetch starts."""
+        self._scan = None
+
     def extend_request(self, gateway_index: int, request: FetchRequest, max_size_bytes: int) -> FetchRequest:
         """Ask for the gateway's signal clock, if that fits."""
         if self._receiver is None:
             return request
-        self._scan, gateway = None, self._gateways.get(gateway_index)
+        gateway = self._gateways.get(gateway_index)
         held_id = gateway.settings_id if gateway else signals.SCANNED_SECTION * self._has_scanned
         section = {RequestSection.SIGNAL: held_id}
         extended = replace(request, sections=request.sections | section)

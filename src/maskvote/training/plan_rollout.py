@@ -28,6 +28,7 @@ from maskvote.training.plan_radio import (
     compute_spacings,
     estimate_downlink_airtimes,
 )
+from maskvote.training.plan_round_broadcast import has_broadcast_room
 from maskvote.training.plan_signal import plan_signal
 
 # Unless the gateways need more, a sensor polls once in the shorter of these times.
@@ -35,6 +36,8 @@ POLL_INTERVAL_PERIODS, POLL_INTERVAL_S = 44, 6 * 3600.0
 # Polls that would take more than this share of the sustained duty cycle come up to this many periods apart.
 # The period of such a fleet is as short as its channels allow, and must not multiply its idle airtime.
 LIGHT_POLL_DUTY_SHARE, MAX_POLL_INTERVAL_PERIODS = 0.05, 110
+# Broadcast rounds shorten a larger fleet's period by about this factor, which must not multiply its polls.
+MAX_UNSHORTENED_SENSOR_COUNT, BROADCAST_PERIOD_FACTOR = 1000, 3
 # Shares of the sustained duty cycle: of the polls at the default interval, and the least that they leave.
 POLL_DUTY_SHARE, MIN_SPARE_DUTY_SHARE = 0.2, 0.1
 MAX_POLL_BUDGET_SHARE = 0.25  # of a sensor's budget, at a configured interval
@@ -110,7 +113,12 @@ class RolloutPlanner:
         """A configured interval is extended if the fleet has outgrown it."""
         saturated_s = self._poll_downlink_s / self._radio.sustained_duty_cycle
         light_s = min(saturated_s / LIGHT_POLL_DUTY_SHARE, MAX_POLL_INTERVAL_PERIODS * round_period_s)
-        preferred_s = min(max(POLL_INTERVAL_PERIODS * round_period_s, light_s), POLL_INTERVAL_S)
+        period_count = POLL_INTERVAL_PERIODS
+        if self._own_counts.sum() > MAX_UNSHORTENED_SENSOR_COUNT and has_broadcast_room(
+            self._radio, self._airtimes.version_s, round_period_s
+        ):
+            period_count *= BROADCAST_PERIOD_FACTOR
+        preferred_s = min(max(period_count * round_period_s, light_s), POLL_INTERVAL_S)
         interval_s = self._radio.poll_interval_s or max(preferred_s, saturated_s / POLL_DUTY_SHARE)
         interval_s = min(interval_s, self._compute_max_interval_s(round_period_s))
         return min(max(interval_s, self.min_rollout_s), MAX_POLL_INTERVAL_S)
