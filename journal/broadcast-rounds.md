@@ -66,4 +66,4 @@ In process, on `metro.toml` with `field`, seed 6001 and outages that span rounds
 
 ## Not built
 
-Versions coded against a recent base, smaller models for slow links, and slow broadcasts for far sensors. A voter whose primary is dead loses the first round of its invitation to the failover's 30 s.
+Versions coded against a recent base, smaller models for slow links, and slow broadcasts for far sensors. Neighbors on one frequency alternate by the parity of their index, but no simulator has that interference. A voter whose primary is dead loses the first round of its invitation to the failover's 30 s.

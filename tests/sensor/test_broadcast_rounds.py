@@ -164,6 +164,15 @@ def test_the_standby_broadcasts_while_the_primary_is_dead():
     )
 
 
+def test_neighbors_broadcast_at_different_times():
+    phases_s = []
+    for dead_index in 1, 0:
+        network, _ = run_network(prepare=lambda network, index=dead_index: network.kill_gateway(index))
+        start_s = network.version.deadline_s - 2 * PERIOD_S  # of the last round
+        phases_s.append([time_s - start_s for time_s, _, _ in network.sent if time_s > start_s])
+    assert max(phases_s[0]) + 0.12 < min(phases_s[1])
+
+
 def test_a_restart_of_the_gateway_between_announcement_and_broadcast_loses_no_invitation():
     network = RoundNetwork()
     network.start_voters()

@@ -78,6 +78,8 @@ class RoundBroadcaster:
             broadcasts.compute_spacing_s(frame_bytes, radio.bits_per_second),
             broadcasts.compute_object_id(data),
         )
+        # Neighbors may share a frequency, and have the same round and the same object.
+        start_s += self._windows.gateway_index % 2 * (count + 1) * spacing_s
         start_s = intake.signal_news.find_clear_time_s(start_s, count * spacing_s)
         frames = [
             TimedFrame(
