@@ -170,3 +170,42 @@ An argument needs two histories with the same inputs that need different answers
 | No label is lost | It now excepts the loss of all cloud disks, as 0.4.0's guide did. An import that no gateway has yet received has then lost every copy, and a restore is a request for the backup's state | Unchanged |
 
 The other promises have 0.4.0's words. Their limits beyond the brief are a lying gateway (P3, and P10 as a known issue), and the fault model's cases of old and lost disks (P1, P2, P6).
+
+## Release 0.6.0
+
+A reviewer who wrote none of the code read every change to an existing test, checker, harness and promise since 0.5.0. A verdict rests on reading unless it names a run.
+
+### Strictness that was put back in 0.6.0
+
+| Test | What was lost | Now |
+|---|---|---|
+| `backhaul_outage_past_noon` | It gained the gateway's times of receipt when the usual time of day was [deleted](recorded-dates.md). All three cases of 0.5.0 lack those times, and fail now. A gateway that restarts twice in an outage lacks them too | The three cases are expected failures, with a known issue |
+| `keeps_the_wait_of_a_lost_retrain` | Its upper bound, so any wait passed | The wait may not exceed that of the lost `retrain`. It passes |
+| The lying gateway in a restore | Its successor had no cohort, so it covered no restore that waits | `does_not_change_the_wait_of_a_cohort` passes, and fails if the leader takes the highest claim |
+| `equally_wrong_server_clocks` | It now selects the gateway with the latest token. The test of 0.5.0 fails on this code at −240 h | That case is an expected failure too. The bug is not new: with the other gateway, 0.5.0 and this code both fail at −5, −26, −60 and −240 h |
+
+### Weaker in 0.6.0, and accepted
+
+| Test or promise | Change | Why it stays |
+|---|---|---|
+| A restored schedule | Its first round closed within 1.5 periods, and now waits for the signal or the longest sleep. The promise and the checker of progress say so | [The recovery of the cohort's position is deleted](one-wait-rule.md), and the changelog names the cost. The tests require the exact wait, and then every invited vote |
+| `test_early_start`, `test_next_cohort`, `test_missed_share`, and one test each of the commit window and of shortened sleeps | Deleted | The early start is gone. `test_waits` requires every invited vote after `retrain`, a clock step and seven changes, and keeps the turnout rule |
+| P11 | Restarted nodes without a quorum of gateways now answer `alarms`, marked as not current, where they failed | P12 needs that answer. They compare their logs first, so only old disks can hide a revocation. A test requires that a node without a complete peer still refuses |
+| `test_plan` | Its fleets have a common broadcast channel, the new default. Without it, seeds 0 and 15 of `fit_the_duty_cycle` are refused | 0.5.0 accepted such plans and then missed P10. The changelog has the step |
+| `test_keys` | A cluster without report keys admits no report, where it admitted unverified ones | That mode is deleted. The test requires that the true reports arrive once the keys do, and the changelog has the step |
+| The C sensor's size | 240 and 104 kB, in place of 224 and 96. The image omits version 0's levels, as one from `init` does | Those are this release's budgets. The stack has a new limit, and the larger vote is measured too |
+| The tests of imports and first scans | Clips from before the first scan raise no alarm, and a correction needs `--correct-dates` | That is the [new design](recorded-dates.md). Three known issues left with it: two tests pass with that option, and the third's trigger, `import --alarms`, is gone |
+| `test_mixed_releases` | It waits for a release's computation before the timeout of its delivery starts | The test is new, and P10 starts at the deployment. `download` only polls for the same job, and the delivery keeps its timeout |
+| A weak push, a drift of few leak holders | 6 of 9 seeds must pass, where 11 of 12 did | They replace expected failures that could fail no run |
+| The tests of programs before 0.4.0 | Deleted: a client without sections or a user agent, and the deletion of `fleet.secret` with its alert | That code is gone, and the changelog has each step |
+
+### As strict or stricter in 0.6.0
+
+- `tests/conftest.py` makes every expected failure strict, and counts only an `AssertionError` of the test's body, or the type that the mark names. A failed `assert` in a helper of that body still counts.
+- The deterministic simulation gains upgrades, signals and torn segments. A saved report may be in a synced segment, in place of a record. Its operator resends a restore's pages earlier, as the command does, with the same timeouts.
+- The history checker charges slow sensors tenfold, and takes a checkpoint at each new plan.
+- No existing signal family or scenario file changed, and the fleets are drawn as before. Who misses a round is now correlated over 190 s, with the same rate, so results with short periods differ from those of 0.5.0.
+- `large_districts_leaks_within` and `damaged_metadata_brings_back` left the known issues with real fixes. Their remaining cases have rows and expected failures. The first has been shown only on the simulated clock.
+- `in_an_outage_moves_no_stamped_clip` has one fixed case and one new expected failure, which 0.5.0 fails too. Two other expected failures gained a delay or more seeds, so that their open bugs still show.
+- P12 gains a bound of 10 s. The fault model's new case, a jammed signal, delays nothing beyond P10.
+- The tests of backups, segments, the dashboard, the fuzz targets and the plan's phases follow new interfaces with the same or more assertions.

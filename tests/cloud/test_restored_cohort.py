@@ -78,13 +78,13 @@ def test_a_restored_schedule_keeps_the_wait_of_a_lost_retrain(fault):
     cluster.scheduler.run_for(1)
     if cluster.state.open_round.wait_s < 10 * PERIOD_S:
         pytest.fail("retrain does not wait")
-    lost_deadline_s = cluster.state.version.deadline_s
+    lost_deadline_s, lost_wait_s = cluster.state.version.deadline_s, cluster.state.open_round.wait_s
     for gateway in cluster.gateways * (fault == "restarted_gateways"):
         gateway.kill()
     if fault == "outdated_gateways":
         cluster.gateways[2].restore_disk({})
     restore_after_disk_loss(cluster, backup, delay_s=40 * (fault == "late_restore"))
-    assert cluster.state.open_round.wait_s > 0
+    assert 0 < cluster.state.open_round.wait_s <= lost_wait_s
     assert cluster.state.version.deadline_s >= lost_deadline_s
     require_full_turnout(cluster)
 
@@ -125,3 +125,14 @@ def test_a_lying_gateway_does_not_change_the_wait(claimed_sleep_s, monkeypatch):
     monkeypatch.setattr(cluster.gateways[0].node._held, "get_max_sleep_s", lambda: claimed_sleep_s)
     restore_after_disk_loss(cluster, backup)
     assert cluster.state.open_round.wait_s == 0
+
+
+@pytest.mark.parametrize("claimed_sleep_s", [0.0, 1.0, 86400.0])
+def test_a_lying_gateway_does_not_change_the_wait_of_a_cohort(claimed_sleep_s, monkeypatch):
+    cluster = create_cohort_cluster()
+    backup = cluster.take_backup()
+    commit_rounds(cluster, 8)
+    monkeypatch.setattr(cluster.gateways[0].node._held, "get_max_sleep_s", lambda: claimed_sleep_s)
+    restore_after_disk_loss(cluster, backup)
+    assert cluster.state.open_round.wait_s == cluster.state.cohort.plan.max_sleep_s
+    require_full_turnout(cluster)

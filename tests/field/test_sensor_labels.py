@@ -91,10 +91,12 @@ def test_one_wake_with_a_wrong_clock_moves_no_label(tmp_path, monkeypatch, mode,
     ("error_s", "has_latest_token"),
     [
         *((hours * HOUR_S, True) for hours in (26, -5, -26, -60, -240)),
-        pytest.param(
-            -26 * HOUR_S,
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues"),
+        (26 * HOUR_S, False),
+        *(
+            pytest.param(
+                hours * HOUR_S, False, marks=pytest.mark.xfail(strict=True, reason="README.md#known-issues")
+            )
+            for hours in (-26, -240)
         ),
     ],
 )

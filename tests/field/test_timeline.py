@@ -45,9 +45,16 @@ def test_reports_that_a_gateway_has_queued_are_spread_by_the_planned_sleeps():
     assert [timeline.date_stamp(stamp)[1] for stamp in stamps] == list(range(ORIGIN_S, end_s + 1, DAY_S))
 
 
+@pytest.mark.parametrize(
+    "has_receipt_times",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="README.md#known-issues"))],
+)
 @pytest.mark.parametrize("outage_days", [range(2, 3), range(4, 5), range(2, 5)])
-def test_a_backhaul_outage_past_noon_moves_no_stamped_batch_to_a_later_night(outage_days):
-    """The sensor boots daily at 02:00, although it had planned a sleep of one hour. The gateway says when."""
+def test_a_backhaul_outage_past_noon_moves_no_stamped_batch_to_a_later_night(outage_days, has_receipt_times):
+    """The sensor boots daily at 02:00, although it had planned a sleep of one hour.
+
+    A gateway that restarts twice in the outage lacks the times of receipt before its last restart.
+    """
     stamps = [Stamp(1 + day, 60 * day) for day in range(5)]
     outage_hours = 24 * outage_days[0] + 1, 24 * outage_days[-1] + 14
     tokens, arrivals = (
@@ -58,7 +65,9 @@ def test_a_backhaul_outage_past_noon_moves_no_stamped_batch_to_a_later_night(out
         for hour in outage_hours
     )
     batches = [Batch(BatchSource.STAMPS, stamp, stamp, 1) for stamp in stamps]
-    receipt_times_s = {stamps[day]: ORIGIN_S + HOUR_S * (24 * day + 2) for day in outage_days}
+    receipt_times_s = {
+        stamps[day]: ORIGIN_S + HOUR_S * (24 * day + 2) for day in outage_days if has_receipt_times
+    }
     dates = date_batches(
         Timeline(tokens, arrivals, arrivals[-1][1], receipt_times_s), batches, load_calendar()
     )
