@@ -194,7 +194,7 @@ A reviewer who wrote none of the code read every change to an existing test, che
 | `test_plan` | Its fleets have a common broadcast channel, the new default. Without it, seeds 0 and 15 of `fit_the_duty_cycle` are refused | 0.5.0 accepted such plans and then missed P10. The changelog has the step |
 | `test_keys` | A cluster without report keys admits no report, where it admitted unverified ones | That mode is deleted. The test requires that the true reports arrive once the keys do, and the changelog has the step |
 | The C sensor's size | 240 and 104 kB, in place of 224 and 96. The image omits version 0's levels, as one from `init` does | Those are this release's budgets. The stack has a new limit, and the larger vote is measured too |
-| The tests of imports and first scans | Clips from before the first scan raise no alarm, and a correction needs `--correct-dates` | That is the [new design](recorded-dates.md). Three known issues left with it: two tests pass with that option, and the third's trigger, `import --alarms`, is gone |
+| The tests of imports and first scans | Clips from before the first scan raise no alarm, and a correction needs `--correct-dates` | That is the [new design](recorded-dates.md). Three known issues left with it: two tests pass with that option, and the third's trigger, `import --alarms`, is gone. Its other half had no test; `from_between_scanned_ones` now shows that `evaluate` counts such clips |
 | `test_mixed_releases` | It waits for a release's computation before the timeout of its delivery starts | The test is new, and P10 starts at the deployment. `download` only polls for the same job, and the delivery keeps its timeout |
 | A weak push, a drift of few leak holders | 6 of 9 seeds must pass, where 11 of 12 did | They replace expected failures that could fail no run |
 | The tests of programs before 0.4.0 | Deleted: a client without sections or a user agent, and the deletion of `fleet.secret` with its alert | That code is gone, and the changelog has each step |

@@ -306,6 +306,22 @@ def test_evaluate_counts_a_clip_once_after_further_imports(tmp_path, monkeypatch
     assert evaluate_release(snapshot).fleet.clip_count == len(clips)
 
 
+@pytest.mark.parametrize("hours", [[3], [2.5, 3.5], [1, 3]])
+def test_evaluate_counts_new_imported_clips_from_between_scanned_ones(tmp_path, monkeypatch, hours):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_wake(-12, 6)
+    for hour in (2, 4):
+        sensor.write_clip(hour, "Q")
+    sensor.run_wake(6, 7)
+    import_clips([sensor.write_clip(hour, "Q", name="../{hour:g}.wav") for hour in hours], sensor.directory)
+    sensor.run_wake(7, 8)
+    sensor.import_labels(1)
+    sensor.fetch_labels(12)
+    sensor.cluster.scheduler.run_for(6)
+    snapshot = sensor.cluster.clouds[0].node.field.take_snapshot()
+    assert evaluate_release(snapshot).fleet.clip_count == 2 + len(hours)
+
+
 def import_clips_of_three_nights(directory, monkeypatch, letters, imported, is_scanned=True):
     """Return the dated journals. Unless `is_scanned`, no scan has seen the `imported` clips of each night."""
     sensor, clips = RecordingSensor(directory, monkeypatch), []
