@@ -147,6 +147,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [The operator API: credentials, retries and the browser](operator-api.md)
 - [Credentials that work only if their command commits](credentials.md)
 - [Sensor keys that the cloud cannot read](key-custody.md)
+- [Review of the design for rotated keys and moves](key-design-review.md)
 - [Writing 200,000 sensor bundles](sensor-bundles.md)
 - [Reading users' tables and recordings](reading-recordings.md)
 - [The CSV grammar, and rows that it hides](csv-grammar.md)
