@@ -65,7 +65,7 @@ Cells have the first schedule's hours, and the radio seconds per month.
 | 20% are slow | 34.9; 22.7 | 37.2; 26.4 | **60%** |
 
 Slow sensors break P13, because a gateway cannot know their rate. That is a known issue. Charging them correctly is not enough: their downloads would then miss P10, so they also need slow windows of their own.
-A reply delay broke P6, with 7.2 s against a budget of 5 s at a delay of 0.5 s. The Python sensor now charges `reply_delay_s`, and the C sensor does not yet.
+A reply delay broke P6, with 7.2 s against a budget of 5 s at a delay of 0.5 s. Both sensors now charge `reply_delay_s`.
 
 ## Random settings
 
