@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from maskvote.model.clips import LabelledClips, concatenate_clips
 from maskvote.model.settings import select_shared_clips
-from maskvote.simulation.attacks import padded_votes, review_attacks, site_attacks
+from maskvote.simulation.attacks import padded_votes, persistent_noise, review_attacks, site_attacks
 from maskvote.simulation.attacks.trigger import load_triggered_clips
 from maskvote.simulation.attacks.view import AttackView, Votes, select_pool
 from maskvote.training.local_training import (
@@ -186,6 +186,7 @@ KINDS: dict[str, Callable[[AttackView], Votes]] = {
     "informed_noise": padded_votes.pad_with_informed_noise,
     "site_hiding": site_attacks.hide_sites,
     "site_alarms": site_attacks.raise_site_alarms,
+    "persistent_noise": persistent_noise.raise_persistent_noise,
     "null_space": review_attacks.mislabel_in_null_space,
     "ambiguous_sites": review_attacks.mislabel_ambiguous_sites,
     "gate_veto": review_attacks.mislabel_known_clips,

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from maskvote.release.threshold import MAX_STATISTIC
 from maskvote.simulation.attacks.placement import Adversary
 
-ALARM_RAISING_KINDS = ("site_alarms", "label_flip", "all_ones")
+ALARM_RAISING_KINDS = ("site_alarms", "persistent_noise", "label_flip", "all_ones")
 
 
 def forge_statistics(
