@@ -138,6 +138,8 @@ A C sensor has one compiled model, and never sets capability 0x08.
 
 ## Signed changes
 
+**Do not build this section as it stands.** [An independent review](key-design-review.md) found nine blocking faults in it. Only its section numbers are final.
+
 | Section | Content |
 |---|---|
 | Request 10, change state | varints: held root record, gateway change, secret generation; flags (bit 0: the gateway change is confirmed); MAC (8) under the current report key over `"maskvote state 1"` and those bytes |

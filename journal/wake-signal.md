@@ -19,6 +19,8 @@ The figures are from a separate event simulation of `metro.toml`, without crypto
 | Checks spread over the interval, not aligned | 2.2 h (C) | 10.2 s | Rejected: 99% would always wait a whole interval |
 | A receiver without carrier detection that listens for a frame | 1.25 h | About 100 s (C) | Such sensors poll. A `carrier_path` that always reads `1` gives this |
 
+[The full-size measurement](realistic-radio.md) of the product has a mean rollback of 1.24 h, and 9.7 s a month.
+
 ## What the constants rest on
 
 | Choice | Reason |
@@ -51,7 +53,7 @@ Every sensor fetches when it starts. When a district of 25,000 restarted at once
 | **Scan first, and fetch with a doubling probability; ten such fetches start the signal** | Chosen. A single restart costs 8 to 15 minutes and under 1 s of samples (C), and only in districts from 2,300 sensors on |
 
 Measured with `maskvote load-test`, seed 6001, two districts of 25,000, 10% loss, outages of 190 s for 40% of the time, and a power cut in round 3: half of the sensors had a reply or a header after 0.03 h, 90% after 0.14 h and 99% after 0.38 h.
-About 400 of them had fetched by then. A first version spread the fetches over 6 h from the header on. Their replies took 7% of the gateway's time and the signal 5%, so after 20 minutes the duty cycle suppressed replies, and a round stayed open for over 9 periods.
+About 400 of them had fetched by then, and the run had no violation. A first version spread the fetches over 6 h from the header on. Their replies took 7% of the gateway's time and the signal 5%, so after 20 minutes the duty cycle suppressed replies, and a round stayed open for over 9 periods.
 The fetches now start after the signal, and spread over up to 11 h. The times came from a temporary hook in the simulated sensor, since the history does not record headers.
 
 ## Not built
