@@ -100,6 +100,16 @@ def test_a_later_release_is_coded_against_the_held_one(can_hear_windows):
     assert 0 < costs[1] < 0.5 * costs[0]
 
 
+def test_the_receiver_is_off_while_the_sensor_verifies_and_stores_the_release():
+    class MonitoredSensor(ListeningSensor):
+        def _record_event(self, name, *_):
+            super()._record_event(name, self.receiver.start_s is not None, 0)
+
+    schedule_release((sensor := MonitoredSensor()).network)
+    sensor.run_until_release()
+    assert sensor.has_event("broadcast_received") and ("release_accepted", False, 0) in sensor.events
+
+
 def test_a_board_whose_counter_restarts_downloads_it():
     sensor = ListeningSensor(can_power_off=True, restarts_counter=True)
     schedule_release(sensor.network, 300)

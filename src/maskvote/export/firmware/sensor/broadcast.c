@@ -250,10 +250,14 @@ maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote
     const bool is_receiving = listener->awaits_fragments;
     bool has_checked_fragment = false;
     listener->awaits_fragments = false;
-    if (is_receiving && listener->has_fragments) {
+    if (is_receiving && listener->has_fragments && workspace->fragments.missing_count) {
         has_checked_fragment =
             maskvote_receive_fragments(workspace, &reception, listener->checks, workspace->duration_ms);
-        result.has_new_release = !workspace->fragments.missing_count && maskvote_apply_object(listener, workspace);
+        /* The next call applies a complete object: the board turns its receiver off between the calls. */
+        listener->awaits_fragments = !workspace->fragments.missing_count;
+    } else if (is_receiving && listener->has_fragments) {
+        has_checked_fragment = !workspace->content.kind;
+        result.has_new_release = maskvote_apply_object(listener, workspace);
     } else if (!is_receiving && listener->window_count) {
         start_window(listener, workspace, &reception);
     }
@@ -264,6 +268,8 @@ maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote
     }
     result.listening_ms = reception.listening_ms;
     listener->allowance_ms -= MASKVOTE_MIN(listener->allowance_ms, reception.listening_ms);
+    if (is_receiving && listener->awaits_fragments)
+        return result;
     if (has_checked_fragment)
         listener->silent_count = 0;
     if ((is_receiving && !has_checked_fragment) ||
