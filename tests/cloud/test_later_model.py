@@ -28,7 +28,7 @@ def test_versions_teachers_and_releases_of_a_later_model_reach_its_sensors(monke
     cluster.run_command(
         RollBack(cluster.state.version.number - 1)
     )  # The gate withholds random votes' result.
-    cluster.scheduler.run_for(30)
+    cluster.scheduler.run_for(cluster.state.cohort.plan.max_sleep_s)  # the bound of P10
     state = cluster.state
     model_id = compute_model_id(state.parameters.settings)
     teachers = [record.teacher for record in cluster.log.records.values() if record.teacher]
