@@ -46,11 +46,20 @@ class UpgradedCluster(RunningCluster):
             secret_file.unlink()
         assert wait_until(lambda: self.run_json("upgrade", "finalize"), "the finalization")["is_finalized"]
 
+    def read_current_alarms(self, *options):
+        """A node that catches up answers at once, and marks its rows as not current."""
+
+        def read_rows():
+            rows = self.run_json("alarms", *options)
+            return all(row["is_current"] for row in rows) and [rows]
+
+        return wait_until(read_rows, "current alarms")[0]
+
     def assert_field_data_is_kept(self):
         assert self.run_json("labels", "list") == self.expected.get("labels", [])
-        history, listed = self.run_json("alarms", "--history"), self.run_json("alarms")
+        history, listed = self.read_current_alarms("--history"), self.read_current_alarms()
         if closures := self.expected.get("closures"):
-            listed = self.run_json("alarms", "--status", "closed")
+            listed = self.read_current_alarms("--status", "closed")
             ignored = {"note": "", "repaired": None}  # Releases up to 0.5.0 do not list the repair time.
             assert [row | ignored for row in listed] == [row | ignored for row in closures]
         for expected in self.expected.get("alarms", []):
