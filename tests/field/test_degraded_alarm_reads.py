@@ -5,6 +5,7 @@ import pytest
 from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.field.alarm_checkpoints import CHECKPOINT_TABLE
 from maskvote.cloud.field.alarm_history import EVENT_TABLE
+from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.gateway import report_queue
@@ -73,6 +74,26 @@ def test_restarted_nodes_raise_alarms_before_their_records_have_converged(monkey
         reader.require_synchronization()
         assert not reader.take_snapshot().is_current
         assert cluster.list_history(1, index) == cluster.list_history(2, index) == ["1 leak"]
+
+
+@pytest.mark.parametrize("restart_count", [1, 3])
+def test_restarted_nodes_raise_alarms_while_they_load_their_records(monkeypatch, restart_count):
+    cluster, load_tables = AlarmCluster(), ReportService._load_tables
+    cluster.report_nights(1, "LLL")
+    monkeypatch.setattr(
+        ReportService, "_load_tables", lambda self: self._host.clock.call_later(60, lambda: load_tables(self))
+    )
+    restarted = cluster.clouds[:restart_count]
+    restart_machines(*restarted)
+    cluster.report_nights(2, "LLL")
+    cluster.scheduler.run_for(5)
+    for index, cloud in enumerate(restarted):
+        FieldReader(cloud.node).require_synchronization()
+        assert cluster.list_history(1, index) == cluster.list_history(2, index) == ["1 leak"]
+        assert not (cloud.node.reports.is_loaded or cloud.node.reports.is_current)
+        assert not (cloud.node.field.monitor.is_ready or cloud.node.field.monitor.is_idle)
+    cluster.scheduler.run_for(60)
+    assert all(FieldReader(cloud.node).take_snapshot().is_current for cloud in cluster.clouds)
 
 
 @pytest.mark.parametrize("is_disk_old", [False, True])

@@ -267,12 +267,14 @@ class AbsenceNotice(_Message, frozen=True, tag=149):
 class PassRequest(_Message, frozen=True, tag=142):
     """Asks for all changed digests, and then a PassMarker.
 
-    With `needs_pending_reports`, the receiver first sends the reports that it has yet to merge.
+    With `needs_pending_reports`, the receiver first sends the reports that it has yet to merge. Without
+    `needs_all_tables`, it may answer while it has loaded only the alarm tables.
     """
 
     request_id: bytes
     needs_cursors: bool
     needs_pending_reports: bool = False
+    needs_all_tables: bool = True
 
 
 class PendingReportPage(_Message, frozen=True, tag=144):

@@ -71,7 +71,7 @@ class _Session:
     pending_copy: PendingCopy | None = None
     unsent_marker: PassMarker | None = None  # the answer to it, until the digests are announced
     pass_number: int = 0  # of this node's latest request
-    was_log_caught_up: bool = False  # at that request
+    is_full_pass: bool = False  # At that request, the log had caught up and all tables were loaded.
     barrier_number: int = 0  # 0 unless that request needs the peer's pending reports
     unsent_count: int = 0  # of the peer's sensors with such reports
     request_id: bytes = b""  # It is unique, since an answer may have been queued in an earlier session.
@@ -95,7 +95,7 @@ class CatchUp:
             is_complete = self._log.is_started and not damaged_keys
             self._copy = _StoredCopy(self._log.incarnation_counter if is_complete else None)
             self.write_row()
-        self.is_loaded = False
+        self._is_loaded = False  # all tables; the alarm tables are loaded before the first session
         self._sessions: dict[str, _Session] = {}
         # Invariant: a pass of `_min_pass_number` or later started after this node was last outdated.
         self._pass_number = self._min_pass_number = 1
@@ -152,6 +152,12 @@ class CatchUp:
             self._exchanges.count_required_buckets(peer) + session.unsent_count
             for peer, session in self._sessions.items()
         )
+
+    def mark_loaded(self) -> None:
+        """The full passes start now, and so does the timeout for the connected peers' answers."""
+        self._is_loaded = True
+        for peer in self._sessions:
+            self._reconnect_deadlines_s.pop(peer, None)
 
     def mark_complete(self) -> None:
         """Record that no other node has more of this incarnation's initial rows than this one."""
@@ -233,7 +239,7 @@ class CatchUp:
         if was_restoring and not (self._is_restoring or self.is_complete):
             self._mark_outdated()  # Its passes may precede the backup's rows, which two peers have now.
         self._exchanges.sensor_count = self._state.next_fleet.sensor_count
-        for peer, session in self._sessions.items() if self.is_loaded else ():
+        for peer, session in self._sessions.items():
             self._answer_request(peer, session)
             self._advance_pass(peer, session)
         if not self._has_alarms and self._has_alarm_evidence():
@@ -300,8 +306,10 @@ class CatchUp:
     def _answer_request(self, peer: str, session: _Session) -> None:
         """The marker's status and cursors are no newer than the digests that precede it."""
         request = session.request
-        if request is not None and (
-            not request.needs_pending_reports or self._advance_copy(peer, session, request)
+        if (
+            request is not None
+            and (self._is_loaded or not request.needs_all_tables)
+            and (not request.needs_pending_reports or self._advance_copy(peer, session, request))
         ):
             cursors = self._cursors.export_cursors() if request.needs_cursors and self.is_complete else {}
             marker = PassMarker(request.request_id, self.get_status(), self._log.commit_index, cursors)
@@ -325,7 +333,7 @@ class CatchUp:
             if has_log and session.pass_number >= self._min_pass_number:
                 if self._exchanges.has_alarm_rows(peer):
                     self._alarm_evidence[peer] = marker
-                if session.is_pass_complete and session.was_log_caught_up:
+                if session.is_pass_complete and session.is_full_pass:
                     self._evidence[peer] = marker
         has_better_copy = (
             not self._is_current
@@ -336,17 +344,17 @@ class CatchUp:
         # An outdated node does not wait for the peer's pending reports, and repeats a barrier's pass later.
         barrier_number = self._barrier_number if self._is_current else 0
         is_stale = session.pass_number < self._pass_number or session.barrier_number < barrier_number
-        is_stale |= session.was_log_caught_up != self._log.is_caught_up
-        if (self._log.is_caught_up or self.is_complete) and (is_stale or has_better_copy):
-            session.barrier_number, session.was_log_caught_up = barrier_number, self._log.is_caught_up
+        is_full_pass = self._log.is_caught_up and self._is_loaded
+        is_stale |= session.is_full_pass != is_full_pass
+        if (is_full_pass or self.is_complete) and (is_stale or has_better_copy):
+            session.barrier_number, session.is_full_pass = barrier_number, is_full_pass
             session.pass_number, session.marker, session.is_pass_complete = self._pass_number, None, False
             self._request_count += 1
             session.request_id = self._log.boot_id + self._request_count.to_bytes(8)
+            is_barrier = barrier_number > 0
             self._host.send(
                 peer,
-                PassRequest(
-                    session.request_id, not self.is_complete, needs_pending_reports=barrier_number > 0
-                ),
+                PassRequest(session.request_id, not self.is_complete, is_barrier, is_barrier or is_full_pass),
             )
             if not self._is_current:
                 self._await_peer(peer)

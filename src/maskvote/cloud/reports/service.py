@@ -166,6 +166,10 @@ class ReportService:
         return np.array(first_gateways, np.intp)
 
     def start(self) -> None:
+        """The alarm tables are small, and the alarms must not wait for the others' loading."""
+        for name, table in self.tables.items():
+            while name in self._anti_entropy.alarm_tables and not table.is_loaded:
+                table.load_digests(self._state.next_fleet.sensor_count)
         self._load_tables()
         self._run_tick()
 
@@ -251,7 +255,7 @@ class ReportService:
         if not self.is_loaded:
             self._host.clock.call_later(0, self._load_tables)
             return
-        self.catch_up.is_loaded = True
+        self.catch_up.mark_loaded()
         self.handle_log_change()
         while self._load_callbacks:
             self._load_callbacks.pop(0)()
