@@ -270,7 +270,9 @@ def complete_copy_without_peers(monkeypatch):
         return catch_up._log.is_caught_up and not catch_up._sessions
 
     monkeypatch.setattr(
-        CatchUp, "_has_sufficient_evidence", lambda self: is_alone(self) or has_evidence(self)
+        CatchUp,
+        "_has_sufficient_evidence",
+        lambda self, evidence: is_alone(self) or has_evidence(self, evidence),
     )
     monkeypatch.setattr(
         CatchUp, "is_barrier_passed", lambda self, number: is_alone(self) or is_passed(self, number)
