@@ -43,3 +43,27 @@ Instead a record now begins with the digest of its content, and only one that an
 ## What failed
 
 The window first measured its delay against the lowest round trip of the whole session. After the route became 80 ms longer, it never grew again. It now forgets that minimum whenever the backlog ends.
+
+At 1,000,000 sensors, a restarted node took 48 s to load its records' digests beside a backlog, and answered no peer's pass before that. Now it loads the alarm tables first, and a pass over those needs no others.
+After all three nodes were killed in such a backlog, one listed alarms 2 s after its port opened, in one run.
+
+## Results
+
+`python -m benchmarks.report_storm replay` has three cloud nodes with 90 nights of each sensor, and a round trip of 80 ms. All processes shared 20 cores with other work, at load averages of 35 to 90.
+The ranges cover the three nodes. The times count from the first stored report.
+
+| Sensors; reports | Code | Runs | Stored, per second | Evaluated, per second | CPU time of a node's process | Longest delay of a new leak |
+|---|---|---|---|---|---|---|
+| 40,000; 120,000 | Before | 2 | 1,500 to 1,600 | 580 to 830 | 71 to 91 s | 2.3 s |
+| 40,000; 120,000 | After | 3 | 9,900 to 18,000 | 7,600 to 13,000 | 3.6 to 5.2 s | 2.5 s |
+| 200,000; 600,000 | After | 1 | 30,000 | 21,000 | | 2.7 s |
+| 1,000,000; 1,500,000 | After | 1 | about 20,000 | 99% as soon as stored; it was stopped before the last 0.1% | | 3.8 s |
+
+The runs of 40,000 alternated, with `--gateways 8 --days 2` and the seeds 6001 to 6003. The earlier code's run with 6002 was stopped after 420 s without a result. The aim of 30,000 is not met for the evaluation.
+
+## What remains
+
+- A record that is pulled from a peer outdates its sensor's preview, so the sensor is derived again before the background's turn. At 1,000,000 sensors that queued 96,000, and made the tail above.
+- Any API request slows such routine work to about 80 sensors a second, and the benchmark polls `/v1/events` without a pause.
+- Reports that are pending at a restart get no preview, and take as long as before. Suspect sensors overtake them.
+- The packages grew by about 1,000 lines. The update scheduler can go only once the records are files.
