@@ -40,6 +40,8 @@ The figures are from a separate event simulation of `metro.toml`, without crypto
 - **One buffer of fragments for both gateways.** A lying primary could sign wrong fragments under the honest object's ID, and spoil the standby's. Each gateway now has its own.
 - **Signalling only from the latest due time on.** Delayed rounds move that time, and sensors that held the earlier one found silence. In a fleet of 3,000, the last sensors then waited 1.1 h for their next check.
 - **The check's phase from the latest time token.** One late token moved a gateway's checks away from the fleet's, and made each of its sensors calibrate again. The least delayed of 60 tokens now counts.
+- **A new allowance at every check.** With `forged_signal_share = 0.9`, an idle sensor listened for 2,526 s a month, against 12 without the forger. Failed checks now back off, which leaves 360 s (one run of 300 sensors, seed 7004).
+  The rest is one attempt in 16 h per gateway, for the longest header that the allowance permits, and the checks after a silent one.
 - **The same phase for windows and occasions.** With equal intervals, every window of a gateway would meet an occasion. Windows now keep a third of the common divisor away.
 
 ## After a power cut

@@ -243,6 +243,31 @@ def test_an_attack_on_the_signal_leaves_the_poll_and_the_budget(attack):
     assert get_worst_hour_s(network, agent) <= 10
 
 
+def test_a_lasting_forged_signal_costs_seconds_a_day_and_the_sensor_recovers():
+    network, agent = prepare_rollback()
+    receiver, has_carrier = agent.listener.receiver, network.has_carrier
+    start_listening = receiver.start_listening
+
+    def answer_with_forged_signal(gateway_index, on_frame):
+        start_listening(gateway_index, on_frame)
+        signal = Signal(gateway_index, b"\xff" + network.random.randbytes(1), 0, 128)
+        start_s = receiver.start_s
+        frame = encode_signal_frame(signal, 0)
+        network.clock.call_later(0.025, lambda: receiver.start_s == start_s and on_frame(frame))
+
+    network.has_carrier, receiver.start_listening = lambda _: True, answer_with_forged_signal
+    network.clock.advance_time(48 * HOUR_S)
+    listening_s = receiver.sum_listening_s()
+    network.clock.advance_time(4 * 24 * HOUR_S)
+    assert 4 < receiver.sum_listening_s() - listening_s < 4 * 4
+    network.has_carrier, receiver.start_listening = has_carrier, start_listening
+    network.clock.advance_time(8 * CHECK_INTERVAL_S)
+    network.advance_past_poll(agent)
+    network.roll_back()
+    network.clock.advance_time(FIRST_OCCASIONS_S)
+    assert agent.release == network.release
+
+
 def test_a_primary_that_signs_wrong_fragments_does_not_spoil_the_standbys(monkeypatch):
     network, agent = prepare_rollback()
     select_fragments = OccasionBuilder._select_fragments

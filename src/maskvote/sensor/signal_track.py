@@ -16,6 +16,9 @@ MIN_BASELINE_MS = 4 * 3600_000
 SAMPLE_GAPS_PER_SIGNAL, POSITION_GAPS = 12, 9  # Samples are one gap apart, and their groups 9.
 MAX_POSITION_COUNT = 6
 MAX_FAILURE_COUNT = 4  # per check
+# A failed check raises the back-off level by 2, and silence lowers it by 1. Above 2, a check has one attempt,
+# and each 2 more double the gap after a failed one. A forged signal thus costs at most a few attempts a day.
+BACKOFF_STEP, MAX_BACKOFF_LEVEL = 2, 8
 DUE_OCCASION_COUNT = 16  # A sensor checks at this many occasions from a release's expected time on.
 
 
@@ -37,6 +40,7 @@ class SignalTrack:
         "_is_calibrated",
         "_rate_ppb",
         "_reading_ms",
+        "backoff_level",
         "check",
         "due_occasion",
         "failure_count",
@@ -55,7 +59,7 @@ class SignalTrack:
         self._clock_ms = self._anchor_clock_ms = clock_ms
         self._rate_ppb, self._drift_ppb, self._is_calibrated = 0, MAX_DRIFT_PPB, False
         self.occasion = self.check = self.settings.find_check(self._find_occasion(now_ms))
-        self.failure_count, self.due_occasion = 0, -DUE_OCCASION_COUNT
+        self.failure_count, self.backoff_level, self.due_occasion = 0, 0, -DUE_OCCASION_COUNT
 
     def record_clock(self, now_ms: int, clock_ms: int) -> None:
         age_ms = now_ms - self._reading_ms
@@ -97,21 +101,26 @@ class SignalTrack:
 
     def record_silence(self) -> None:
         """Call this also if the gateway has no other news than `news_id`."""
-        occasion = self.occasion + 1
+        occasion, self.backoff_level = self.occasion + 1, max(0, self.backoff_level - 1)
         due = max(occasion, self.due_occasion)
         check = self.settings.find_check(occasion)
         self._set_occasion(min(check, due) if due < self.due_occasion + DUE_OCCASION_COUNT else check)
 
     def record_news(self, news_id: bytes, due_occasions: int | None) -> None:
-        self.news_id = news_id
+        self.news_id, self.backoff_level = news_id, 0
         self.due_occasion = -DUE_OCCASION_COUNT if due_occasions is None else self.occasion + due_occasions
         self.record_silence()
 
     def record_failure(self) -> None:
         """The carrier was on, but the sensor has not received the news."""
         self.failure_count += 1
-        is_exhausted = self.failure_count >= MAX_FAILURE_COUNT
-        self._set_occasion(self.settings.find_check(self.occasion + 1) if is_exhausted else self.occasion + 1)
+        if self.failure_count < MAX_FAILURE_COUNT and self.backoff_level <= BACKOFF_STEP:
+            return self._set_occasion(self.occasion + 1)
+        self.backoff_level = min(self.backoff_level + BACKOFF_STEP, MAX_BACKOFF_LEVEL)
+        skipped_count = (1 << self.backoff_level // BACKOFF_STEP - 1) - 1
+        self._set_occasion(
+            self.settings.find_check(self.occasion + 1) + skipped_count * self.settings.check_length
+        )
 
     def _find_occasion(self, now_ms: int) -> int:
         age_ms = now_ms - self._reading_ms

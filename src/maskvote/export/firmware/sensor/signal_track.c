@@ -42,7 +42,7 @@ static void restart_track(maskvote_signal_track *track, int64_t now_ms, int64_t 
     track->drift_ppb = MASKVOTE_SIGNAL_MAX_DRIFT_PPB;
     track->is_calibrated = false;
     track->occasion = track->check = find_check(&track->settings, find_occasion(track, now_ms));
-    track->failure_count = 0;
+    track->failure_count = track->backoff_level = 0;
     track->due_occasion = -MASKVOTE_SIGNAL_DUE_OCCASION_COUNT;
 }
 
@@ -136,12 +136,14 @@ void maskvote_record_silence(maskvote_signal_track *track)
     const int64_t due = MASKVOTE_MAX(track->occasion + 1, track->due_occasion);
     const int64_t check = find_check(&track->settings, track->occasion + 1);
     const bool is_release_due = due < track->due_occasion + MASKVOTE_SIGNAL_DUE_OCCASION_COUNT;
+    track->backoff_level -= track->backoff_level > 0;
     set_occasion(track, is_release_due ? MASKVOTE_MIN(check, due) : check);
 }
 
 void maskvote_record_news(maskvote_signal_track *track, uint32_t news_id, uint32_t due_occasions)
 {
     track->news_id = news_id;
+    track->backoff_level = 0;
     track->due_occasion =
         due_occasions == MASKVOTE_NOT_DUE ? -MASKVOTE_SIGNAL_DUE_OCCASION_COUNT : track->occasion + due_occasions;
     maskvote_record_silence(track);
@@ -149,6 +151,13 @@ void maskvote_record_news(maskvote_signal_track *track, uint32_t news_id, uint32
 
 void maskvote_record_missed_news(maskvote_signal_track *track)
 {
-    const bool is_exhausted = ++track->failure_count >= MASKVOTE_SIGNAL_MAX_FAILURE_COUNT;
-    set_occasion(track, is_exhausted ? find_check(&track->settings, track->occasion + 1) : track->occasion + 1);
+    const uint32_t step = MASKVOTE_SIGNAL_BACKOFF_STEP, max_level = MASKVOTE_SIGNAL_MAX_BACKOFF_LEVEL;
+    if (++track->failure_count < MASKVOTE_SIGNAL_MAX_FAILURE_COUNT && track->backoff_level <= step) {
+        set_occasion(track, track->occasion + 1);
+        return;
+    }
+    track->backoff_level = MASKVOTE_MIN(track->backoff_level + step, max_level);
+    const int64_t skipped_count = (1 << (track->backoff_level / step - 1)) - 1;
+    set_occasion(track,
+                 find_check(&track->settings, track->occasion + 1) + skipped_count * track->settings.check_length);
 }

@@ -13,6 +13,7 @@ typedef struct {
     int64_t due_occasion, reading_ms, clock_ms, anchor_ms, anchor_clock_ms;
     int32_t rate_ppb, drift_ppb;
     uint32_t failure_count;
+    uint32_t backoff_level; /* rises with each failed check, so that a forged signal costs few attempts */
     uint32_t news_id; /* of the news that the sensor has received whole */
     bool is_calibrated;
     maskvote_signal_settings settings;
