@@ -13,6 +13,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Which clips train version 0](version-0.md)
 - [Review rounds](review-rounds.md)
 - [Review rounds alone, on all layers](self-training.md)
+- [Both views in one pass](joint-views.md)
 - [Review rounds on the cluster](review-schedule.md)
 - [The threshold follows the fleet's background](threshold.md)
 - [One distillation rounds the mask and removes backdoors](release-distillation.md)

@@ -93,3 +93,54 @@ The prototype's release lost 0.7 points against its version. These are means of 
 
 So the rounding is free, and the whole loss is that the cloud lacks the fleet's sounds. Faint copies of the trusted leaks gained a further 0.15, which is within the noise. Pulling the shares toward 0 and 1 during the rounds
 made releases of 850 to 1,050 bytes, but cost the versions more than it saved. A rounded version 0 with a lower rate gave 870 bytes for 0.2 points, which is the way to the goal of 1,000 bytes.
+
+## Results
+
+[The manual](../docs/reference/learning.md#by-fleet-size) has the releases of seeds 6001 to 6003. With a million sensors, `field` gains 0.7 / 5 where 1.4 / 8 is required. `utility` gains 0.9 / 2, `hydrophone` 0.5 / 3 and `persistent` 3.5 / 20.
+
+**The fleet's size buys almost nothing:** 1,000 sensors reach 93.2 / 71 on `field`. Their unlabelled clips already hold 2,000 leak clips, and true labels gain the faster model only 0.1 / 1. So the limit is not the data or the labels.
+It is what 60 normalized steps on augmented batches can fit. [Both views in one pass](joint-views.md) are the only tested step that moves it.
+
+The next table has one run of seed 6001 for each case, with attackers in 35% of their districts.
+
+| Case | Release |
+|---|---|
+| No attack | 93.0 / 72 |
+| The worst accuracy of 16 earlier attacks: `informed_noise` | 92.9 / 72 |
+| The worst recall: `gate_veto` | 93.3 / 69 |
+| Of those, `gateway_2_tuned`; `gateway_2_votes`; `preserve_errors+labelled` | 93.0 / 72; 93.2 / 72; 93.6 / 72 |
+| `stealth_backdoor+comb`; `gateway_2_backdoor+comb`, as triggered recalls | 98; 100 |
+| The fifth schedule in a row, without and with `hide_pooled`. Its release has 1,440 bytes, and had no predecessor | 93.2 / 73; 93.0 / 73 |
+| `site_alarms` on `persistent`, where `hide_pooled` gives 92.8 / 71 | 92.5 / 72 |
+| `site_hiding` on `utility`, where `hide_pooled` gives 85.0 / 49 | 84.4 / 48 |
+| **`persistent_noise`**, which was designed independently against this recipe. `teacher` has 91.5 / 66 | **91.5 / 1** |
+
+The others were `hide_pooled`, `adaptive`, `tuned`, `label_flip`, `ambiguous_sites`, `null_space`, `site_alarms`, `site_hiding` and `orthogonal_material`. The whole grid of placements was not run.
+
+Other costs, against `teacher`:
+
+- On the tuning seeds, the false positives fall from 8.3 to 6.2%. The recall of whistling leaks falls from 92 to 86, and that of the other kinds by under 1.
+- With the added sounds of `benchmarks/recordings/disturbances.py`, the recall falls by up to 2.3, and by 4 with a siren. False alarms fall too, except that band noise has 85% against 79.
+- A fully labelled fleet of 1,000 loses 0.3 points on `field` and on `hydrophone` (seed 6001). On `field`, band noise then leaves an accuracy of 55 against 66.
+- With 430 votes, the cloud's CPU time from the deadline to the version rises from 60 to 150 ms. Half of that is the exact product with the probes' basis. The latency on a cluster was not measured.
+
+## Why it is not the default
+
+`persistent_noise` steers the scores of a few sites' noises directly, with weak votes that all point the same way. True labels do not help. The honest votes that resist come from 5% of the sites and are normalized,
+and the rule penalizes them for following the drift. These are recalls at 1% false positives on seeds 1 and 3, where attack-free releases have 76 and 71:
+
+| Change | Version | Release |
+|---|---|---|
+| None, after 30 rounds | 4; 3 | 9; 6 |
+| The distillation's targets are at most 2 above version 0's margin, or 2 | | 13; 45 |
+| And no-leak inputs, moved by gradient ascent to where the student exceeds version 0, get an upper bound ("the cap") | | 29; 61 |
+| With tighter bounds and three times the weight | | 50; 61 |
+| The cap, a prior vote of 0.8, and no penalty for opposing the drift | 12; 10 | 44; 53 |
+| The cap, a prior vote of 2, and no penalty for opposing the drift | 60; 64 | 62; 62 |
+| The cap, a prior vote of 0.8, no drift penalty at all, and all honest votes at full strength | 64; 70 | 66; 68 |
+
+After 20 rounds on seed 1, where the recall is about 15, single changes gave: only layers 0, 2 and 5, 52; all but layer 1, 31; no drift penalty, 54; a prior vote of 0.8, 54; full strength, 33; no momentum, 22;
+the batch of `teacher`, 14; an outlier limit of 4, 9. So the six layers give the attackers the capacity, and the drift penalty helps them.
+
+None of these keeps the loss within 5 on both seeds, and the best removes a defense that other attacks need, so we built none. A fix probably belongs in the rule. The attackers' votes agree with each other, and with the last rounds' change on
+the same clips. The gate also needs a measure of the highest false alarms, which its cross-entropy on clips without interference lacks.

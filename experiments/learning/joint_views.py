@@ -11,6 +11,7 @@ import argparse
 import json
 import sys
 from contextlib import ExitStack
+from functools import partial
 from unittest.mock import patch
 
 import numpy as np
@@ -22,7 +23,7 @@ from maskvote.model.mask import get_kept_shares
 from maskvote.model.views import as_views
 from maskvote.release import detector, materials
 from maskvote.simulation.training_setup import create_scenario_settings
-from maskvote.training import augmentation, distillation, local_training, pretraining
+from maskvote.training import augmentation, distillation, local_training, pretraining, review_votes
 
 scale_view = scaling.scale_features
 # Clips per distillation step.
@@ -86,6 +87,21 @@ def draw_teacher_batches(teacher, initial, clips, step_count, rng):
     return distillation.draw_batches(features, margins + teacher.threshold, weights, shape, rng)
 
 
+def compute_unnormalized_votes(headroom, *arguments, compute_votes=review_votes.compute_expected_votes):
+    """Normalize only the layers above `headroom` times the round's median norm, which no sensor knows yet."""
+
+    def scale_layers(layers, _, scale=local_training._scale_layers):
+        norms = [np.linalg.norm(layer, axis=1) for layer in layers]
+        parts = [
+            scale([layer], arguments[0].vote_rms * np.minimum(1, norm / (headroom * np.median(norm))))
+            for layer, norm in zip(layers, norms, strict=True)
+        ]
+        return np.hstack(parts)
+
+    with patch.object(local_training, "_scale_layers", scale_layers):
+        return compute_votes(*arguments)
+
+
 def patch_network(stack):
     """Replace each function in every module of the product that has imported it."""
     replacements = [
@@ -121,11 +137,15 @@ def run_experiment():
     parser.add_argument("--size", type=int, default=1_000_000)
     parser.add_argument("--triggers", nargs="+", default=[], help="also measure these, without an attack")
     parser.add_argument("--comb-clips", type=int, default=pretraining.COMB_CLIP_COUNT, help="in version 0")
+    parser.add_argument("--headroom", type=float, help="see compute_unnormalized_votes")
     arguments = parser.parse_args()
     key = fleet_size.RunKey(arguments.case, arguments.family, arguments.size, "self_training", arguments.seed)
     with ExitStack() as stack:
         patch_network(stack)
         stack.enter_context(patch.object(pretraining, "COMB_CLIP_COUNT", arguments.comb_clips))
+        if arguments.headroom:
+            compute_votes = partial(compute_unnormalized_votes, arguments.headroom)
+            stack.enter_context(patch.object(review_votes, "compute_expected_votes", compute_votes))
         print(json.dumps({"key": key._asdict(), **fleet_size.measure_run(key, arguments.triggers)}))
 
 

@@ -55,7 +55,10 @@ def run_init_command(
     ] = None,
     recipe: Annotated[
         RecipeOption | None,
-        typer.Option(help="teacher (default), or self_training, which needs no labels and sensors of 0.6.0."),
+        typer.Option(
+            help="teacher (default), or the experimental self_training, which needs sensors of 0.6.0. "
+            "A tenth of the sensors can poison it; see the README's known issues."
+        ),
     ] = None,
     min_vote_clips: Annotated[
         int | None,
