@@ -11,6 +11,16 @@ def test_replies_to_slow_sensors_keep_the_duty_cycle(tmp_path):
     run_scenario_keys(tmp_path, rounds=1, fleet={"sensors": 200, "districts": 2}, radio=radio)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_slow_sensors_with_a_small_budget_get_the_release_in_time(tmp_path):
+    radio = {"slow_share": 0.5, "seconds_per_hour": 10, "loss_rate": 0.2, "duplicate_rate": 0.2}
+    fleet, availability = {"sensors": 60, "districts": 2}, {"miss_rate": 0.0}
+    summary = run_scenario_keys(
+        tmp_path, rounds=6, model={"width": 8}, fleet=fleet, availability=availability, radio=radio
+    )
+    assert summary["training_duration_s"] - summary["schedules"][0]["duration_to_release_s"] <= 12 * 3600
+
+
 def test_a_reply_delay_keeps_the_budget(tmp_path):
     radio = {"reply_delay_s": 0.5, "seconds_per_hour": 5}
     run_scenario_keys(
