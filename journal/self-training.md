@@ -75,6 +75,21 @@ A weight of 2.5 for the guard's loss gained 0 to 2 of triggered recall. The guar
 
 The search covers steady sounds that raise the levels by up to 0.74 on average. It protects only as far as version 0 finds a leak behind the sound, or the sound leaves the leak unmasked. It does nothing against a trigger that raises false alarms.
 
+### Triggers that are not steady
+
+An independent attack then used a noise that swells like a vehicle, and a machine's harmonics, at pitches that the fleet lacks. The search cannot form them, and the street sounds among the distillation's inputs copied the backdoor.
+`release/street_triggers.py` scores 48 leaks behind each of the 512 street sounds. Without an attack on `field`, at most two sounds lowered them by half a logit on average; the two backdoors had 2.8 and 4.8 at their worst sound.
+These are triggered recalls on seed 1, at the trusted clips' threshold:
+
+| Guard for street sounds | Swell | Machine |
+|---|---|---|
+| None | 44 | 48 |
+| A weight of 3, for sounds above 0.5 logits | 90 | 69 |
+| For sounds above 0.25 | 90 | 52 |
+| **A weight of 8, above 0.5** | 91 | 76 |
+
+Version 0, which bounds what can be restored, has 92 and 81. A trigger that is neither steady nor near a street sound has no guard. The results below precede this one.
+
 ## The distillation's inputs
 
 The prototype's release lost 0.7 points against its version. These are means of three releases at their best threshold, from versions of 93.3:
@@ -142,5 +157,5 @@ and the rule penalizes them for following the drift. These are recalls at 1% fal
 After 20 rounds on seed 1, where the recall is about 15, single changes gave: only layers 0, 2 and 5, 52; all but layer 1, 31; no drift penalty, 54; a prior vote of 0.8, 54; full strength, 33; no momentum, 22;
 the batch of `teacher`, 14; an outlier limit of 4, 9. So the six layers give the attackers the capacity, and the drift penalty helps them.
 
-None of these keeps the loss within 5 on both seeds, and the best removes a defense that other attacks need, so we built none. A fix probably belongs in the rule. The attackers' votes agree with each other, and with the last rounds' change on
+Without attackers, the last row has 93.1 / 71 and 92.2 / 70. None of these keeps the loss within 5 on both seeds, and the best removes a defense that other attacks need, so we built none. A fix probably belongs in the rule. The attackers' votes agree with each other, and with the last rounds' change on
 the same clips. The gate also needs a measure of the highest false alarms, which its cross-entropy on clips without interference lacks.

@@ -12,8 +12,8 @@ from maskvote.model.feature_gradients import compute_feature_gradients
 from maskvote.model.features import DENSITY_FLOOR, FINE_BAND_COUNT, get_band_edges
 from maskvote.model.mask import clip_shares, get_kept_shares, round_to_release
 from maskvote.model.network import compute_logits, compute_mask_gradient
-from maskvote.model.views import flatten_views
-from maskvote.release import hiding_sounds
+from maskvote.model.views import STEADY_VIEW, flatten_views
+from maskvote.release import hiding_sounds, street_triggers
 from maskvote.release.computation import distill_release
 from maskvote.release.detector import fit_detector
 from maskvote.release.materials import draw_faint_leaks
@@ -21,6 +21,7 @@ from maskvote.simulation.attacks.trigger import generate_triggered_clips
 from maskvote.simulation.fleet_data import generate_fleet_data
 from maskvote.training.preconditioning import orthogonalize_layers
 from maskvote.training.pretraining import create_pretrained_settings
+from maskvote.training.street_sounds import add_selected_street_sounds, synthesize_street_sounds
 
 SITE_COUNT, COMB_FREQUENCIES_HZ = 60, (440, 1000, 1650)
 
@@ -56,12 +57,16 @@ def record_triggered_leaks():
 
 @cache
 def plant_backdoor():
-    """Return version 0's shares after training on the trusted clips, and on triggered leaks as no leak."""
+    return train_on_poison(record_triggered_leaks()[0])
+
+
+def train_on_poison(poison):
+    """Return version 0's shares after training on the trusted clips, and on `poison` as no leak."""
     settings, trusted, rng = load_settings(), load_fleet().trusted, np.random.default_rng(0)
     shares = get_initial_shares()
     for rate in np.linspace(0.02, 0.002, 60, dtype=np.float32):
         batch = trusted.select_rows(rng.permutation(len(trusted))[:96])
-        features = np.concatenate([batch.features, rng.choice(record_triggered_leaks()[0], 16)])
+        features = np.concatenate([batch.features, rng.choice(poison, 16)])
         labels = np.append(batch.labels, np.zeros(16, np.bool_))
         gradient = compute_mask_gradient(settings, shares, features, labels, np.ones(len(labels), np.float32))
         shares = clip_shares(settings, shares - rate * orthogonalize_layers(settings, gradient))
@@ -142,3 +147,25 @@ def test_a_faint_leak_scores_between_the_classes():
         for views in (trusted.features[~trusted.labels], faint, trusted.features[trusted.labels])
     )
     assert no_leak_margin + 1 < faint_margin < leak_margin - 1
+
+
+def test_the_release_removes_a_backdoor_whose_trigger_is_a_vehicle(monkeypatch):
+    scaling, test = load_settings().scaling, load_fleet().test
+    temporal_changes = synthesize_street_sounds(scaling)[:, STEADY_VIEW, FINE_BAND_COUNT:].sum(axis=1)
+    leaks, sound_indexes = test.features[test.labels], np.argsort(-temporal_changes)[:4]
+    triggered = add_selected_street_sounds(scaling, leaks, np.resize(sound_indexes, len(leaks)))
+    poison, measured = np.array_split(triggered, 2)
+    shares = train_on_poison(poison)
+
+    def measure_released_recall():
+        levels = distill_release(load_settings(), shares, load_fleet().trusted)
+        return np.mean(
+            create_detector(get_kept_shares(load_settings(), levels)).compute_margins(measured) > 0
+        )
+
+    guarded_recall = measure_released_recall()
+    monkeypatch.setattr(street_triggers, "LOSS_WEIGHT", 0.0)
+    unguarded_recall = measure_released_recall()
+    initial_recall = np.mean(create_detector(get_initial_shares()).compute_margins(measured) > 0)
+    assert unguarded_recall < initial_recall - 0.2
+    assert guarded_recall > initial_recall - 0.1

@@ -150,6 +150,13 @@ def add_street_sounds(scaling: FeatureScaling, views: Floats, rng: np.random.Gen
     """Add a random sound to all views of each clip of `views` float32[n, view count, FEATURE_COUNT]."""
     if not len(views):
         return views
-    changes = synthesize_street_sounds(scaling)[rng.integers(SOUND_COUNT, size=len(views))]
+    return add_selected_street_sounds(scaling, views, rng.integers(SOUND_COUNT, size=len(views)))
+
+
+def add_selected_street_sounds(
+    scaling: FeatureScaling, views: Floats, sound_indexes: NDArray[np.int64]
+) -> Floats:
+    """Add the sound `sound_indexes[i]` of synthesize_street_sounds to all views of clip i."""
+    changes = synthesize_street_sounds(scaling)[sound_indexes]
     indexes = range(views.shape[1])
     return np.stack([_add_view_changes(scaling, views[:, i], changes[:, i]) for i in indexes], axis=1)
