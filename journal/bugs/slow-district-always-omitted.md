@@ -28,3 +28,11 @@ ends the wait.
 
 `test_district_with_two_lines_slower_than_all_others_is_omitted_at_most_once`, and `tests/cloud/test_transfer_estimator.py` for
 the limit.
+
+## A second cause
+
+The same test later failed with three omissions, after a change that only shifted its random numbers. One of 16 seeds had two before that change.
+The other lines had 40 kbit/s, and had needed 8 s for a whole update. A diff of 1.2 kB then took 0.4 s, which replaced that result, since only one of over 0.5 s counted as too slow to refute it.
+The leader took the backhaul for fast, asked for the reports early and twice, heard none in time, and resigned. Each successor had yet to see the district's late report.
+
+Now a diff refutes a slow result only if it takes at most 0.2 s, the time up to which no line is probed. On a fast line with a longer round trip, a wrong result lasts until the next whole update.

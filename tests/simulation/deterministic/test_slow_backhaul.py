@@ -105,6 +105,7 @@ def test_district_whose_report_needs_most_of_the_period_is_counted(monkeypatch):
         (SLOW_BIT_RATE / 5, FAST_BIT_RATE, 1),
         (SLOW_BIT_RATE / 8, 2 * SLOW_BIT_RATE, 1),
         (SLOW_BIT_RATE / 8, 2 * SLOW_BIT_RATE, 2),
+        (SLOW_BIT_RATE / 8, 2 * SLOW_BIT_RATE, 12),
     ],
 )
 def test_district_with_two_lines_slower_than_all_others_is_omitted_at_most_once(

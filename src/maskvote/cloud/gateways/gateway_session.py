@@ -63,12 +63,8 @@ class GatewaySession:
         if duration_s > MAX_UNPROBED_DURATION_S:
             self.probe_duration_s = math.inf
         is_whole = self.last_update is not None and self.last_update.base_number is None
-        if (
-            not is_whole
-            and self.is_slow()
-            and MAX_UPDATE_DURATION_S / 2 < duration_s <= MAX_UPDATE_DURATION_S
-        ):
-            return  # A diff takes about this long at 20 kbit/s, so it does not refute a slow result.
+        if not is_whole and self.is_slow() and MAX_UNPROBED_DURATION_S < duration_s <= MAX_UPDATE_DURATION_S:
+            return  # A diff takes about this long at 20 to 60 kbit/s, so it does not refute a slow result.
         if (
             is_whole
             or not self._has_rate()
