@@ -61,6 +61,9 @@ These are the quiet reports of 60 [random histories](random-clock-histories.md) 
 | Stamps | 524 | 483 | 0 |
 | Stamps, and no power between wakes | 933 | 738 | 0 |
 
+After the dating had changed, seed 20203 gave a wrong preview: a report without a token had plain files that were a month older than its previous scan. Such a report now waits for its record.
+With that, 57 histories of plain files had 415 previews of 748 reports, and none was wrong.
+
 Four versions failed in `benchmarks.report_storm replay`, in which 2% of the sensors need their records:
 
 - Only quiet nights were previewed. The fleet's rule had fallen to 1.2 deviations above the mean, which a tenth of the nights exceed. Three such nights among the last six still caught a tenth of the sensors in two days.

@@ -68,6 +68,11 @@ def preview_nights(
         is_plain = batch.raises_alarms and batch.score_bin != NO_SCORE_BIN and not batch.revision
         if not (is_plain and (batch.is_imported or first_dated_stamp >= first_stamp)):
             return None
+        if batch.source == BatchSource.FILE_TIMES and batch.start.boot and not tokens:
+            # Only the record's anchors can show whether such files predate the previous scan.
+            scan_s = received_s - MINUTE_S * (stamp.minutes - batch.start.minutes)
+            if batch.start.boot != stamp.boot or batch.declared_start_s < scan_s - MAX_SLEEP_ERROR_S:
+                return None
     timeline, groups = Timeline(tokens, [(stamp, received_s)], received_s), dict[int, list[ScoreGroup]]()
     for batch, date in zip(report.batches, date_batches(timeline, report.batches, calendar), strict=True):
         start_s, stop_s = calendar.get_bounds_s(date.night)
