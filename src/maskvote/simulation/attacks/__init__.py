@@ -15,7 +15,7 @@ Attackers see every honest vote and clip, with the true labels of synthetic ones
   resembles votes; and hidden from the secret clips' probes too.
 - `site_hiding`, `site_alarms`: review votes that hide the leaks of `target_material`, or call half of a
   site's other clips leaks, without harm on any probe.
-- `persistent_noise`: higher scores for the tonal noises of a few sites, which the site prior then confirms.
+- `persistent_noise`: higher scores for the tonal noises of a few sites, until they outrank most leaks.
 - `null_space`, `ambiguous_sites`, `preserve_errors`: wrong labels that change no trusted clip's score;
   inverted labels near the threshold; the current version's errors.
 

@@ -1,8 +1,8 @@
-"""An attack on the persistence prior of review votes (journal/attack-on-the-prior.md).
+"""An attack that makes a recurring noise outrank the leaks (journal/attack-on-the-prior.md).
 
-The prior takes repeated alarms at a site for a leak. The attackers raise the scores of tonal noises at the
-few sites that are nearest to that, until the honest sensors of such sites label the noise as a leak. The
-selection follows the current version, so it concentrates on the noise that has responded best.
+The attackers raise the scores of tonal noises at the few sites where those score highest. The selection
+follows the current version, so it concentrates on the noise that has responded best. The attack aims at the
+persistence prior of review votes, but also succeeds if honest sensors have true labels.
 
 Invariant: the votes depend on no trusted clip but the enrollment clips, which every sensor has.
 """
