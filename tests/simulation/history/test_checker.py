@@ -28,7 +28,7 @@ from maskvote.training.vote import decode_votes
 from tests.simulation.scenario_runs import run_command, run_scenario_keys
 
 SENSOR_COUNT = 20
-UNREACHABLE, WAITING, DELIVERED = records.RolloutResult
+UNREACHABLE, WAITING, DELIVERED, OVER_BUDGET = records.RolloutResult
 
 
 @pytest.fixture(scope="module")
@@ -195,6 +195,9 @@ TAMPERINGS = {
     "sensor 7 waited 13.0 h": lambda history: set_rollout_wakes(history, [(13, DELIVERED)]),
     "sensor 7 waited 14.0 h": lambda history: set_rollout_wakes(
         history, [(1, UNREACHABLE), (2, WAITING), (15, DELIVERED)]
+    ),
+    "sensor 7 waited 13.7 h": lambda history: set_rollout_wakes(
+        history, [*((hour, OVER_BUDGET) for hour in range(1, 14)), (13.7, DELIVERED)]
     ),
     "sensor 7 waited 40.0 h": lambda history: withhold_release(history, [(1, UNREACHABLE)]),
     "sensor 7 waited 23.0 h": lambda history: set_rollout_wakes(history, [(1, UNREACHABLE), (23, DELIVERED)]),

@@ -48,9 +48,10 @@ SENSOR_ROW_TYPES = {
 
 
 class RolloutResult(IntEnum):
-    UNREACHABLE = 0  # The sensor missed the wake, got no answer, or had no airtime left.
+    UNREACHABLE = 0  # The sensor missed the wake, got no answer, or both of its gateways were down.
     WAITING = 1
     DELIVERED = 2
+    OVER_BUDGET = 3  # A gateway was up, but the sensor's airtime budget refused a request.
 
 
 class Record(msgspec.Struct, frozen=True, tag_field="kind"):

@@ -50,7 +50,7 @@ def _check_rollout(
     """A sensor's wait does not include the time from a wake at which it was unreachable to its next one.
 
     That holds only if the next wake is on time: within the longest sleep, or one period after a wake that
-    the simulator skipped.
+    the simulator skipped. The time after an OVER_BUDGET wake counts, since the sensor chose not to send.
     """
     if not rollout.release_number:
         return
@@ -58,7 +58,7 @@ def _check_rollout(
     wakes = wakes[np.argsort(wakes["sensor"], kind="stable")]
     sensors, rows = np.unique(wakes["sensor"], return_inverse=True)
     next_times_s = np.where(np.diff(rows, append=-1) == 0, np.roll(wakes["time_s"], -1), rollout.end_s)
-    limits_s = np.array([max(MAX_RELEASE_DELAY_S, round_period_s), 0, np.inf])  # by RolloutResult
+    limits_s = np.array([max(MAX_RELEASE_DELAY_S, round_period_s), 0, np.inf, 0])  # by RolloutResult
     gaps_s = next_times_s - wakes["time_s"]
     is_excused = gaps_s <= limits_s.take(wakes["result"], mode="clip")
     excused_s = np.bincount(rows, gaps_s * is_excused, len(sensors))

@@ -48,7 +48,7 @@ class SensorContext:
     is_polling: NDArray[np.bool_]
     create_host: Callable[[DriftingClock, Lane], Host]
     create_config: Callable[[int, Lane, float], SensorConfig]  # with the sensor's bit rate
-    on_wake_end: Callable[["SimulatedSensor", bool], None]  # with whether a gateway has answered
+    on_wake_end: Callable[["SimulatedSensor", WakeResult], None]  # A missed wake is UNREACHABLE.
     on_window_end: Callable[["SimulatedSensor"], None]
     period: messages.RunPeriod = field(init=False)
     held_sensors: list["SimulatedSensor"] = field(default_factory=list)
@@ -165,7 +165,7 @@ class SimulatedSensor:
             not self._is_abstaining(PhaseKind.REVIEW),
         )
         if not self.is_awake():
-            self._context.on_wake_end(self, False)
+            self._context.on_wake_end(self, WakeResult.UNREACHABLE)
             self._call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:
             SensorAgent.fetch(self.agent, partial(self._draw_reboot, on_done))
@@ -264,4 +264,4 @@ class SimulatedSensor:
         if result is WakeResult.LISTENED:
             return self._context.on_window_end(self)
         self._count_report()
-        self._context.on_wake_end(self, result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET))
+        self._context.on_wake_end(self, result)
