@@ -62,6 +62,7 @@ In process, on `metro.toml` with `field`, seed 6001 and outages that span rounds
 - The object was first coded as for a sensor that holds version 0, which sets the flag for the held version. Every second-time voter then rejected it.
 - The outcome of a sensor's previous vote was settled when the reply came, and the announcing reply has no version. A pending outcome was then overwritten by the next vote's. It is now settled again when the broadcast arrives.
 - The poll interval is 44 periods, so shorter rounds multiplied a mid-sized fleet's idle polls. With broadcast rounds it is now 132 periods, and still at most 6 h.
+- With a tiny model, the plan shortened the period for broadcasts, but the gateway found its small downloads affordable. The short replies then exceeded the duty cycle, and a failover lost votes. Downloads under 1,200 bytes now stay.
 - Listening had the 40% of the budget that release windows have. A sensor with several votes in an hour then missed the broadcast and downloaded, which the ledger charges twice. It now has a download's share.
 
 ## Not built

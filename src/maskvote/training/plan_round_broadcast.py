@@ -16,6 +16,9 @@ MAX_DUTY_SHARE, MAX_BUDGET_SHARE = 0.75, 0.3
 ANNOUNCEMENT_BYTES, RECEIPT_SHARE = 70, 0.08
 # An outage spans consecutive rounds below this period, so an invitation lasts one round longer.
 MIN_INDEPENDENT_PERIOD_S = 150
+# Below this size with headers, the short replies take much of the airtime. A plan could then count on
+# broadcasts that no gateway finds necessary.
+MIN_DOWNLOAD_BYTES = 1200
 MAX_DOWNLOAD_DUTY_SHARE = 0.7  # of the gateway's airtime, above which it broadcasts
 
 
@@ -35,6 +38,7 @@ def has_broadcast_room(radio: RadioSettings, download_s: float, period_s: float)
     return (
         radio.has_broadcast_rounds is True
         and bool(radio.broadcast_address)
+        and download_s * radio.bits_per_second >= 8 * MIN_DOWNLOAD_BYTES
         and broadcast_s + COMPUTATION_S <= (SLOTS_END - BROADCAST_START - MIN_SLOTS_LENGTH) * period_s
         and broadcast_s * radio.broadcast_copy_count <= MAX_DUTY_SHARE * radio.sustained_duty_cycle * period_s
         and broadcast_s <= MAX_BUDGET_SHARE * radio.seconds_per_hour
