@@ -162,6 +162,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Three figures of the simulator that misled](misleading-figures.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Hours and radio time at full size, before and after](speed-at-full-size.md)
+- [Where the time goes with the signal and broadcast rounds](time-with-broadcast-rounds.md)
 - [Signal family A](signal-family-a.md)
 - [Held-out signal family B](signal-family-b.md)
 - [Signal family C](signal-family-c.md)
