@@ -88,7 +88,7 @@ These are triggered recalls on seed 1, at the trusted clips' threshold:
 | For sounds above 0.25 | 90 | 52 |
 | **A weight of 8, above 0.5** | 91 | 76 |
 
-Version 0, which bounds what can be restored, has 92 and 81. A trigger that is neither steady nor near a street sound has no guard. The results below precede this one.
+Version 0, which bounds what can be restored, has 92 and 81. A trigger that is neither steady nor near a street sound has no guard.
 
 ## The distillation's inputs
 
@@ -111,7 +111,8 @@ made releases of 850 to 1,050 bytes, but cost the versions more than it saved. A
 
 ## Results
 
-[The manual](../docs/reference/learning.md#by-fleet-size) has the releases of seeds 6001 to 6003. With a million sensors, `field` gains 0.7 / 5 where 1.4 / 8 is required. `utility` gains 0.9 / 2, `hydrophone` 0.5 / 3 and `persistent` 3.5 / 20.
+[The manual](../docs/reference/learning.md#by-fleet-size) has the releases of seeds 6001 to 6003. With a million sensors, `field` gains 0.5 / 6 where 1.4 / 8 is required. `utility` gains 0.8 / 2, `hydrophone` 0.0 / 1 and `persistent` 3.0 / 18.
+An earlier run of the same seeds, without broadcast rounds and the guard for street sounds, gave 0.7 / 5, 0.9 / 2, 0.5 / 3 and 3.5 / 20. We did not separate those changes from chance. The rest of this section is from that code.
 
 **The fleet's size buys almost nothing:** 1,000 sensors reach 93.2 / 71 on `field`. Their unlabelled clips already hold 2,000 leak clips, and true labels gain the faster model only 0.1 / 1. So the limit is not the data or the labels.
 It is what 60 normalized steps on augmented batches can fit. [Both views in one pass](joint-views.md) are the only tested step that moves it.
@@ -128,7 +129,7 @@ The next table has one run of seed 6001 for each case, with attackers in 35% of 
 | The fifth schedule in a row, without and with `hide_pooled`. Its release has 1,440 bytes, and had no predecessor | 93.2 / 73; 93.0 / 73 |
 | `site_alarms` on `persistent`, where `hide_pooled` gives 92.8 / 71 | 92.5 / 72 |
 | `site_hiding` on `utility`, where `hide_pooled` gives 85.0 / 49 | 84.4 / 48 |
-| **`persistent_noise`**, which was designed independently against this recipe. `teacher` has 91.5 / 66 | **91.5 / 1** |
+| **`persistent_noise`**, which was designed independently against this recipe. `teacher` has 91.5 / 66, but [90.2 / 18](attack-on-the-prior.md) if the attackers own the labelled sensors | **91.5 / 1** |
 
 The others were `hide_pooled`, `adaptive`, `tuned`, `label_flip`, `ambiguous_sites`, `null_space`, `site_alarms`, `site_hiding` and `orthogonal_material`. The whole grid of placements was not run.
 

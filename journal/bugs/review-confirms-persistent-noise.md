@@ -2,7 +2,7 @@
 
 **Found by** the family `persistent`, whose hum, pumps and valves sound on consecutive nights.
 
-**Symptom.** With 2% of a million sensors labelled, the releases of seeds 6001 to 6003 have a recall at 1% false positives of 57, 36 and 64, against 67 on `field`. The gate passes them.
+**Symptom.** With 2% of a million sensors labelled, the releases of seeds 6001 to 6003 have a recall at 1% false positives of 45, 53 and 65, against 68 on `field`. The gate passes them.
 
 **Cause.** A site's prior takes a run of alarms for a leak. Version 0 mistakes a quarter of the pump clips, so many pump sites have such a run, and their votes raise the pump's score further.
 
