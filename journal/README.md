@@ -41,6 +41,7 @@ Each file has one design decision: the problem, every option with its numbers, a
 - [Which learning faults have no fix](disputed-sounds.md)
 - [Independent attempts to break the aggregation rule](independent-attacks.md)
 - [An attack on the persistence prior](attack-on-the-prior.md)
+- [An attack on the release's guard against backdoors](attack-on-the-guard.md)
 - [Attack results](attack-results.md)
 - [Attack results of 0.1.0](attack-results-0.1.0.md)
 
