@@ -46,6 +46,10 @@ class UpgradedCluster(RunningCluster):
             secret_file.unlink()
         assert wait_until(lambda: self.run_json("upgrade", "finalize"), "the finalization")["is_finalized"]
 
+    def read_first_alarms(self, *options):
+        """The first answer must have all stored alarms and closures, even if it is not current."""
+        return [row | {"is_current": True} for row in self.run_json("alarms", *options)]
+
     def read_current_alarms(self, *options):
         """A node that catches up answers at once, and marks its rows as not current."""
 
@@ -57,9 +61,13 @@ class UpgradedCluster(RunningCluster):
 
     def assert_field_data_is_kept(self):
         assert self.run_json("labels", "list") == self.expected.get("labels", [])
-        history, listed = self.read_current_alarms("--history"), self.read_current_alarms()
+        self.assert_alarms_are_kept(self.read_first_alarms)
+        self.assert_alarms_are_kept(self.read_current_alarms)
+
+    def assert_alarms_are_kept(self, read_alarms):
+        history, listed = read_alarms("--history"), read_alarms()
         if closures := self.expected.get("closures"):
-            listed = self.read_current_alarms("--status", "closed")
+            listed = read_alarms("--status", "closed")
             ignored = {"note": "", "repaired": None}  # Releases up to 0.5.0 do not list the repair time.
             assert [row | ignored for row in listed] == [row | ignored for row in closures]
         for expected in self.expected.get("alarms", []):
