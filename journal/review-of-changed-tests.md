@@ -209,3 +209,17 @@ A reviewer who wrote none of the code read every change to an existing test, che
 - `in_an_outage_moves_no_stamped_clip` has one fixed case and one new expected failure, which 0.5.0 fails too. Two other expected failures gained a delay or more seeds, so that their open bugs still show.
 - P12 gains a bound of 10 s. The fault model's new case, a jammed signal, delays nothing beyond P10.
 - The tests of backups, segments, the dashboard, the fuzz targets and the plan's phases follow new interfaces with the same or more assertions.
+
+### The later changes of 0.6.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| `tests/upgrade/test_cluster.py` | It waited for current alarms, after the first answer of a restore had failed the comparison under load | **Weaker, and put back.** The first answer must have every alarm and closure again, whatever its `is_current`, and the current one is checked too. The restores of 0.2.0, 0.4.0 and 0.5.0 pass; the other cases were not run |
+| `report_storm replay` | It no longer checked that no quiet sensor is listed, and no reason is recorded | **Put back.** It passes with 4,000 sensors. Larger fleets were not run |
+| `test_later_model` | It waits for the longest sleep, 96 s, in place of 30 s | Accepted. The test is new, and that is P10's bound. Nobody traced why 30 s once sufficed |
+| The history checker's P10 | A wake without budget no longer excuses a delay | Stricter, with a planted violation. It exposed a known issue |
+| `test_a_month_has_every_poll` | It turns the signal off | As strict. A new test bounds the month with the signal |
+| `test_replays`, `test_replay_delays`, the load test's meter, the mutant `complete_copy_without_peers` | They pin the upload window, subtract broadcasts, or follow a signature | As strict: each keeps its scenario and limit |
+| `test_restore_edge_cases`, `test_restored_reports` | An incomplete backup must fail | Stricter |
+
+The review ends at 6645cd59. Of `benchmarks/`, it covers only `field`, `multi_machine` and the check above.

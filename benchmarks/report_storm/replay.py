@@ -107,6 +107,7 @@ def run_scenario(cluster, options):
         rows = cluster.read_node(name, "alarms", state="leak")["alarms"]
         listed = {int(row["sensor_id"][1:]) for row in rows}
         violations[f"missing leaks on {name}"] = len({*old.tolist(), *new.tolist()} - listed)
+        violations[f"quiet sensors in the list of {name}"] = sum(fleet.loud_ages[list(listed)] < 0)
     cluster.kill_processes(*cluster.processes)
     stops = HISTORY_DAY_COUNT + (receipts_s > 0)
     missing_counts = stores.count_missing_batches(cluster, stops - RETAINED_DAY_COUNT, stops)
