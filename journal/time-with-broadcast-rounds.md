@@ -23,8 +23,8 @@ The release has an accuracy of 93.1% and a recall of 71%, as before. The target 
   The last sensors are last because they wake last. The next step is to put that key's hash into the bundle.
 - **The rounds are bound by the busiest gateway.** In review rounds it transmits for 9.0% of the time, against a duty cycle of 10%, while the mean gateway idles for 65%.
 - **Radio time rose from 0.87 s to 1.15 s per sensor.** Until 99% hold the release, it rose from 0.75 s to 0.80 s. Most of the rest is listening to broadcasts after that.
-- **The attackers' mean share of the counted votes is 15.7%, against 13.3% in the earlier table.** The limit for a rise is 1 point. The seeds and the model of outages differ, so this is no paired comparison, but it needs one.
-  At 5,000 sensors, [a paired run](broadcast-rounds.md) showed no rise.
+- **The attackers' mean share of the counted votes is 15.7%.** The earlier table has 13.3%, with another seed and outages that were drawn anew in each period.
+  With this seed and lasting outages, [a load test of 0.5.0](realistic-radio.md) had 16.0%, so the shorter rounds did not raise it.
 
 ## What failed
 

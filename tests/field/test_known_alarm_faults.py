@@ -69,12 +69,18 @@ def test_the_leader_does_not_refuse_an_id_that_a_follower_has_listed(monkeypatch
 
 @pytest.mark.parametrize(
     "seed",
-    [318, 6165, pytest.param(531, marks=known_issue)],
-    ids=["missed alarm", "step after a clip", "false alarm"],
+    [318, 6165, pytest.param(531, marks=known_issue), pytest.param(2, marks=known_issue)],
+    ids=["missed alarm", "step after a clip", "false alarm", "step in an outage"],
 )
 def test_plain_files_give_the_right_alarms_under_clock_faults(tmp_path, monkeypatch, seed):
     result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", False)
     assert not result["wrong_lists"], result["states"]
+
+
+@known_issue
+def test_plain_files_are_previewed_in_their_nights_under_clock_faults(tmp_path, monkeypatch):
+    result = check_history(RecordingSensor(tmp_path, monkeypatch), 69, "generated", False)
+    assert not result["wrong_previews"]
 
 
 @pytest.fixture
